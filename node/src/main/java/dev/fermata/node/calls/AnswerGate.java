@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * gives one up, however slowly it comes and however short memory is.
  *
  * <ol>
+ *   <li>A call leaves only if the disk has room for what its service may send unasked.
  *   <li>An answer is read as fast as it comes: onto the heap while the budget has room, and
  *       otherwise into the {@link Spool}.
  *   <li>One that grows beyond {@link #UNASKED_BYTES} is promised the disk space of the largest
@@ -38,6 +39,11 @@ final class AnswerGate {
   /** Half of HTTP/2's first window, so that a stream is widened before its sender has to stop. */
   static final int UNASKED_BYTES = ClientSession.FIRST_BYTES / 2;
 
+  /** HTTP/2's first window, or the read that passes {@link #UNASKED_BYTES}, and the headers. */
+  private static final int RESERVED_BYTES = UNASKED_BYTES + ClientSession.FIRST_BYTES;
+
+  private static final long MILLIS_BETWEEN_MEASUREMENTS = 100;
+
   /** Larger answers leave half of the way to the log to these, in case their home is down. */
   static final int SMALL_BYTES = 16 << 10;
 
@@ -53,6 +59,7 @@ final class AnswerGate {
     private Spool.@Nullable Entry onDisk;
     private int size;
     private int chargedBytes;
+    private boolean reserved;
     private boolean asked;
     private boolean promised;
 
@@ -62,6 +69,20 @@ final class AnswerGate {
 
     int size() {
       return size;
+    }
+
+    /**
+     * A service takes no more room than it leaves, so one that hangs cannot starve the others. Each
+     * may always have one call.
+     */
+    boolean reserve() {
+      int own = reservations.getOrDefault(service, 0);
+      reserved = own == 0 || (long) (own + allReservations) * RESERVED_BYTES < reservableBytes();
+      if (reserved) {
+        reservations.put(service, own + 1);
+        allReservations++;
+      }
+      return reserved;
     }
 
     void append(ByteString more) throws IOException {
@@ -122,6 +143,11 @@ final class AnswerGate {
 
     /** Gives back all that it holds, and ends its waits with no callback. */
     void release() {
+      if (reserved) {
+        reserved = false;
+        reservations.computeIfPresent(service, (_, count) -> count == 1 ? null : count - 1);
+        allReservations--;
+      }
       if (size <= UNCHARGED_BYTES) {
         return;
       }
@@ -171,6 +197,10 @@ final class AnswerGate {
   private final Map<String, Service> services = new HashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeSmall = new LinkedHashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeLarge = new LinkedHashMap<>();
+  private final Map<String, Integer> reservations = new HashMap<>();
+  private int allReservations;
+  private long reservableBytes;
+  private long measureAtMillis = Long.MIN_VALUE;
   private long promisedBytes;
   private boolean pollIsDue;
 
@@ -184,6 +214,14 @@ final class AnswerGate {
 
   Buffer newBuffer(String service) {
     return new Buffer(service);
+  }
+
+  private long reservableBytes() {
+    if (loop.millis() >= measureAtMillis) {
+      measureAtMillis = loop.millis() + MILLIS_BETWEEN_MEASUREMENTS;
+      reservableBytes = spool.reservableBytes();
+    }
+    return reservableBytes;
   }
 
   private void promise(Service service, long allowanceBytes) {

@@ -41,6 +41,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    */
   private final Set<ServiceConnection> unready = new HashSet<>();
 
+  /** Whether the last connection spoke HTTP/2. A server may choose HTTP/1.1 in its place. */
+  private boolean multiplexed;
+
   private int dialling;
   private boolean needsSuccessor;
   private boolean dispatchIsDue;
@@ -53,6 +56,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       StreamLimit streamLimit) {
     this.streamLimit = streamLimit;
     this.endpoint = endpoint;
+    this.multiplexed = endpoint.origin().multiplexed();
     this.connector = connector;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -71,8 +75,12 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       pendingCall.fail("too many calls wait for a connection to " + endpoint.origin().host());
       return;
     }
+    if (!pendingCall.reserveRoom()) {
+      pendingCall.fail("the node's disk has no room for another answer");
+      return;
+    }
     (pendingCall.repeat ? repeats : waiting).add(pendingCall);
-    dispatch();
+    dispatchSoon();
   }
 
   private void dispatch() {
@@ -102,9 +110,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    * pool at most doubles.
    */
   private int mayConnectAtOnce() {
-    return endpoint.origin().multiplexed()
-        ? 1
-        : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
+    return multiplexed ? 1 : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
 
   /**
@@ -132,11 +138,14 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     }
   }
 
-  /** Dispatches in a later task, since the rest of the current read may close the connection. */
+  /**
+   * Dispatches among the writes that end the turn. So no task runs between the check that a call is
+   * still fresh and its write, and the rest of the current read may yet close a connection.
+   */
   private void dispatchSoon() {
     if (backlog() > 0 && !dispatchIsDue) {
       dispatchIsDue = true;
-      loop.soon(
+      loop.last(
           () -> {
             dispatchIsDue = false;
             dispatch();
@@ -147,6 +156,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   @Override
   public void connected(Channel channel, boolean multiplexed) {
     dialling--;
+    this.multiplexed = multiplexed;
     var connection =
         multiplexed
             ? new Http2Connection(loop, this, streamLimit)
@@ -223,7 +233,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         hangUp(connection);
       }
     }
-    dispatch();
+    dispatchSoon();
     return sockets() == 0 && backlog() == 0;
   }
 }

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP/1.1 connection, which carries one call at a time.
  *
+ * <p>A server may close a connection at any moment between two requests, and a request that crosses
+ * that close cannot be told from one that was served. So a once call has a connection of its own.
+ *
  * <p>A connection for which a listen queue had no room looks open from this end, and is later
  * reset. So a once call leaves only on one that the service's machine is known to have. If nothing
  * else has shown that, the connection <i>knocks</i>: it sends only the request's method, which
@@ -57,6 +60,7 @@ final class Http1Connection extends ServiceConnection {
 
   private long idleMillis = -1;
   private boolean spent;
+  private boolean used;
 
   /**
    * Whether the server has shown, by TLS, a response or an acknowledgement, that it has accepted.
@@ -111,6 +115,10 @@ final class Http1Connection extends ServiceConnection {
 
   @Override
   boolean getReadyFor(PendingCall next) {
+    if (next.post.once() && (used || isClosedByServer())) {
+      spent = true;
+      return false;
+    }
     if (!accepted && next.post.once() && channel instanceof EpollSocketChannel socket) {
       writeMethod(next);
       knock = next.post.method();
@@ -123,6 +131,12 @@ final class Http1Connection extends ServiceConnection {
     }
     spent |= knock != null && !knock.equals(next.post.method());
     return hasRoom();
+  }
+
+  /** The kernel knows that before this lane reads it, which may be much later under load. */
+  private boolean isClosedByServer() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().state() != TCP_ESTABLISHED;
   }
 
   private void writeMethod(PendingCall next) {
@@ -155,9 +169,11 @@ final class Http1Connection extends ServiceConnection {
       writeMethod(next);
     }
     pendingCall = next;
+    used = true;
+    spent |= next.post.once();
     next.requestHeaders.writeAfterMethod(next, writeBuffer.buffer());
     writeBuffer.add(next.post.body());
-    if (knock != null) {
+    if (knock != null || next.post.once()) {
       knock = null;
       writeBuffer.flush();
     }

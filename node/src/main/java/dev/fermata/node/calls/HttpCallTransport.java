@@ -23,10 +23,23 @@ public final class HttpCallTransport implements CallTransport {
   /** A proxy may repeat a request with an idempotent method (RFC 9110, 9.2.2), and Squid does. */
   private static final Set<String> NOT_IDEMPOTENT = Set.of("POST", "PATCH");
 
-  private record Service(String name, String baseUrl, boolean needsTunnel) {}
+  /** Calls of different kinds share no connections. */
+  private enum Kind {
+    USUAL,
+    /** Over HTTP/1.1 these need new connections, and would close the others' idle ones. */
+    ONCE,
+    /** These must not wait behind the calls that wait for them. */
+    UNBLOCKING;
+
+    static Kind of(Post post) {
+      return post.once() ? ONCE : post.http().getUnblocks() ? UNBLOCKING : USUAL;
+    }
+  }
+
+  private record Service(String name, String baseUrl, Kind kind, boolean needsTunnel) {}
 
   /** A pool's key: the endpoint, and the service's name, which is empty for a shared pool. */
-  private record Owner(Endpoint endpoint, String service) {}
+  private record Owner(Endpoint endpoint, String service, Kind kind) {}
 
   /** An OAuth client, and the way to its server with the certificate of the calls' namespace. */
   private record Login(OAuthClient client, Endpoint server) {}
@@ -55,7 +68,7 @@ public final class HttpCallTransport implements CallTransport {
         Proxies.NONE,
         maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
-        new Spool(Path.of(""), () -> Long.MAX_VALUE));
+        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE));
   }
 
   /**
@@ -145,7 +158,7 @@ public final class HttpCallTransport implements CallTransport {
     }
     boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
     return routes.computeIfAbsent(
-        new Service(post.service(), post.baseUrl(), needsTunnel), this::routeTo);
+        new Service(post.service(), post.baseUrl(), Kind.of(post), needsTunnel), this::routeTo);
   }
 
   private boolean isCurrent(@Nullable ServiceTls tls) {
@@ -153,7 +166,7 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private void askForToken(Endpoint endpoint, Post post, Consumer<Result> then) {
-    var pool = pools.computeIfAbsent(new Owner(endpoint, ""), this::open);
+    var pool = pools.computeIfAbsent(new Owner(endpoint, "", Kind.USUAL), this::open);
     pool.send(
         new PendingCall(
             post,
@@ -169,7 +182,8 @@ public final class HttpCallTransport implements CallTransport {
     var target = Target.parse(service.baseUrl());
     var usable = credentials.usableBy(Namespace.of(service.name()));
     var endpoint = endpointOf(target, service.needsTunnel(), usable);
-    var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name());
+    var kind = target.multiplexed() && service.kind() == Kind.ONCE ? Kind.USUAL : service.kind();
+    var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name(), kind);
     var pool = pools.computeIfAbsent(owner, this::open);
     return new Route(
         new RequestHeaders(

@@ -90,6 +90,11 @@ final class PendingCall {
     return post.method().equals("HEAD");
   }
 
+  /** Must succeed before the call is sent, since its service may then answer at any time. */
+  boolean reserveRoom() {
+    return answer.reserve();
+  }
+
   boolean isStale() {
     return loop.millis() > staleAtMillis;
   }
@@ -203,9 +208,10 @@ final class PendingCall {
     sent = true;
   }
 
-  /** Counts a refusal of the call's HTTP/2 stream, and returns whether it may be sent again. */
-  boolean mayResendAfterRefusal() {
-    return requestHeaders.target.believed() && ++refusals < MAX_OFFERS;
+  /** Marks a declined call as unsent, and returns whether to offer it again at once. */
+  boolean takeBack() {
+    sent = false;
+    return ++refusals < MAX_OFFERS;
   }
 
   /** Fails the call if it has timed out. Returns whether the call is over. */

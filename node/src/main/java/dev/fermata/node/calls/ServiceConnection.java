@@ -7,8 +7,8 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 
 /**
  * One connection to a service, with its idle timeout. A request sent just as the server closes an
- * idle connection is lost, and an at-most-once call cannot be resent. So the node closes idle
- * connections before the server would.
+ * idle connection is lost, and must be sent again. So the node closes idle connections before the
+ * server would.
  */
 abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
     permits Http1Connection, Http2Connection {

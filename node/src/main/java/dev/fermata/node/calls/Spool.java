@@ -67,6 +67,7 @@ public final class Spool {
   private final Path folder;
   private final LongSupplier freeBytes;
   private final LongSupplier allowance;
+  private final int spools;
   private final BitSet taken = new BitSet();
 
   /** Not a channel, which an interrupt of the lane's thread would close. */
@@ -74,11 +75,12 @@ public final class Spool {
 
   private long fileBytes;
 
-  /** One of so many spools that share a quarter of this folder's free space. */
+  /** One of so many spools that share half of this folder's free space. */
   public Spool(Path folder, int spools) {
     this.folder = folder;
     this.freeBytes = folder.toFile()::getUsableSpace;
-    this.allowance = () -> (freeBytes.getAsLong() / spools + fileBytes) / FREE_SPACE_DIVISOR;
+    this.spools = spools;
+    this.allowance = this::reservableBytes;
   }
 
   Spool(Path folder, LongSupplier allowance) {
@@ -88,6 +90,7 @@ public final class Spool {
   Spool(Path folder, LongSupplier freeBytes, LongSupplier allowance) {
     this.folder = folder;
     this.freeBytes = freeBytes;
+    this.spools = 1;
     this.allowance = allowance;
   }
 
@@ -95,7 +98,12 @@ public final class Spool {
     return new Entry();
   }
 
-  /** How much of the disk it should take at most. {@link AnswerGate} sees to that. */
+  /** How much the beginnings of answers may take. */
+  long reservableBytes() {
+    return (freeBytes.getAsLong() / spools + fileBytes) / FREE_SPACE_DIVISOR;
+  }
+
+  /** How much their remainders should take at most. {@link AnswerGate} sees to that. */
   long allowanceBytes() {
     return allowance.getAsLong();
   }

@@ -25,8 +25,11 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +124,56 @@ class AnswersWithoutMemoryTest {
             });
 
     assertThat(result).as(ONCE).isInstanceOf(Responded.class);
+  }
+
+  @Test
+  @Timeout(120)
+  void aCallForWhoseAnswerTheDiskHasNoRoomIsNotSent() throws Exception {
+    int calls = 200;
+    int answerBytes = 30_000;
+    var served = new AtomicInteger();
+    var service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), calls);
+    service.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, answerBytes);
+          exchange.getResponseBody().write(new byte[answerBytes]);
+          exchange.close();
+          served.incrementAndGet();
+        });
+    service.start();
+    try (var threads = new Threads(1, Throwable::printStackTrace)) {
+      var loop = threads.loops().getFirst();
+      var memory = new MemoryBudget(HEAP_BYTES);
+      var spool = new AtomicReference<Spool>();
+      spool.set(new Spool(folder, () -> (4 << 20) - spool.get().fileBytes(), () -> 1 << 20));
+      var transport =
+          new HttpCallTransport(
+              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, spool.get());
+      var url = "http://127.0.0.1:" + service.getAddress().getPort();
+      var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
+      var others = Stream.of(Use.ARRIVING_ANSWERS, Use.UNLOGGED_ANSWERS).map(memory::open).toList();
+      others.forEach(it -> it.add(HEAP_BYTES));
+
+      var results = Stream.generate(CompletableFuture<Result>::new).limit(calls).toList();
+      loop.execute(() -> results.forEach(it -> transport.send(post, it::complete)));
+      while (served.get() + results.stream().filter(it -> isUnsent(it.getNow(null))).count()
+          < calls) {
+        Thread.sleep(10);
+      }
+      loop.execute(() -> others.forEach(MemoryBudget.Account::close));
+
+      assertThat(results.stream().map(CompletableFuture::join).filter(it -> !isUnsent(it)))
+          .isNotEmpty()
+          .hasSize(served.get())
+          .allMatch(it -> it instanceof Responded whole && whole.body().size() == answerBytes);
+    } finally {
+      service.stop(0);
+    }
+  }
+
+  private static boolean isUnsent(Result result) {
+    return result instanceof Broken broken && broken.unsent();
   }
 
   /** The node has no memory for answers until the service has returned. */

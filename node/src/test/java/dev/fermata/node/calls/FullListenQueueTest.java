@@ -35,11 +35,13 @@ class FullListenQueueTest {
                 for (int i = 0; i < 80; i++) {
                   pool.send(new PendingCall(post, false, 0, headers, loop, gate, _ -> {}));
                 }
-                return pool.sockets();
+                var sockets = new CompletableFuture<Integer>();
+                loop.last(() -> sockets.complete(pool.sockets()));
+                return sockets;
               },
               loop);
 
-      assertThat(dialled.join()).isBetween(1, 5);
+      assertThat(dialled.join().join()).isBetween(1, 5);
     }
   }
 }

@@ -11,13 +11,16 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Debian's Squid and nginx, on loopback. */
+/** Debian's Squid, nginx and Apache, on loopback. */
 final class RealServers implements AutoCloseable {
+  private static final String APACHE = "/usr/sbin/apache2";
+
   private final Path folder;
-  private final List<Process> processes = new ArrayList<>();
+  private final Map<Integer, Process> processes = new HashMap<>();
+  private final Map<Integer, String[]> commands = new HashMap<>();
 
   RealServers(Path folder) throws IOException {
     // Both give up root's rights.
@@ -61,18 +64,80 @@ final class RealServers implements AutoCloseable {
     int port = freePort();
     var settings =
         """
-        daemon off; master_process off; pid %1$d.pid; events {}
+        daemon off; user root; pid %1$d.pid; events {}
         http {
-          access_log off;
+          access_log off; log_format workflows $http_fermata_workflow;
           client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t;
           uwsgi_temp_path t; scgi_temp_path t;
           server { %2$s }
         }
         """
-            .formatted(port, directives.replace("ADDRESS", "127.0.0.1:" + port));
+            .formatted(
+                port,
+                directives.replace("ADDRESS", "127.0.0.1:" + port).replace("PORT", "" + port));
     var file = Files.writeString(folder.resolve(port + ".conf"), settings);
     start(port, "/usr/sbin/nginx", "-e", "stderr", "-p", folder.toString(), "-c", file.toString());
     return port;
+  }
+
+  /** It answers and logs as {@link #apache} does. */
+  int loggingNginx(String scheme) throws IOException, InterruptedException {
+    return nginx(
+        "listen ADDRESS %s; access_log PORT.served workflows; return 200 '{}';"
+            .formatted(scheme.equals("h2c") ? "http2" : ""));
+  }
+
+  /**
+   * Starts Apache with its built-in defaults. It answers with the file {@code pay}, and logs each
+   * request's workflow in {@code PORT.served}.
+   */
+  int apache() throws IOException, InterruptedException {
+    int port = freePort();
+    Files.writeString(folder.resolve("pay"), "{}");
+    var settings =
+        """
+        LoadModule mpm_event_module /usr/lib/apache2/modules/mod_mpm_event.so
+        LoadModule authz_core_module /usr/lib/apache2/modules/mod_authz_core.so
+        LoadModule http2_module /usr/lib/apache2/modules/mod_http2.so
+        ServerName bank.test
+        Listen 127.0.0.1:%1$d
+        Protocols h2c http/1.1
+        User nobody
+        Group nogroup
+        DefaultRuntimeDir %2$s
+        PidFile %1$d.pid
+        ErrorLog %1$d.errors
+        DocumentRoot %2$s
+        CustomLog %1$d.served "%%{Fermata-Workflow}i"
+        """
+            .formatted(port, folder);
+    var file = Files.writeString(folder.resolve(port + ".conf"), settings);
+    // It signals its whole process group when it stops.
+    assumeTrue(Files.isExecutable(Path.of(APACHE)), APACHE + " is not installed");
+    start(
+        port,
+        "/usr/bin/setsid",
+        APACHE,
+        "-DFOREGROUND",
+        "-d",
+        folder.toString(),
+        "-f",
+        file.toString());
+    return port;
+  }
+
+  void signal(int port, String signal) throws IOException, InterruptedException {
+    var command = "kill -%s %d".formatted(signal, processes.get(port).pid());
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  void stop(int port, String signal) throws IOException, InterruptedException {
+    signal(port, signal);
+    processes.get(port).waitFor();
+  }
+
+  void startAgain(int port) throws IOException, InterruptedException {
+    start(port, commands.get(port));
   }
 
   static String openssl(Path folder, String arguments) throws IOException, InterruptedException {
@@ -88,7 +153,8 @@ final class RealServers implements AutoCloseable {
     var log = folder.resolve(port + ".log");
     var process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
-    processes.add(process);
+    processes.put(port, process);
+    commands.put(port, command);
     while (!isListening(port)) {
       assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
       Thread.sleep(50);
@@ -111,7 +177,7 @@ final class RealServers implements AutoCloseable {
 
   @Override
   public void close() {
-    processes.forEach(Process::destroy);
-    processes.forEach(process -> process.onExit().join());
+    processes.values().forEach(Process::destroy);
+    processes.values().forEach(process -> process.onExit().join());
   }
 }

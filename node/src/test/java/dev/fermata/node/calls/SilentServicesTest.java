@@ -165,7 +165,7 @@ class SilentServicesTest {
       var pool = poolOf(target, dial(target));
       CompletableFuture<Result> crossing;
       try (var socket = listener.accept()) {
-        var first = call(pool, target, true);
+        var first = call(pool, target, false);
         Requests.readHead(socket);
         socket.getOutputStream().write("HTTP/1.1 204 OK\r\n\r\n".getBytes(ISO_8859_1));
         assertThat(first.join()).isInstanceOf(Responded.class);
@@ -179,7 +179,7 @@ class SilentServicesTest {
               ended.join();
             });
         busy.join();
-        crossing = call(pool, target, true);
+        crossing = call(pool, target, false);
         socket.shutdownOutput();
         ended.complete(null);
         assertThat(socket.getInputStream().readNBytes(9)).asString().isEqualTo("POST /ask");
@@ -241,11 +241,11 @@ class SilentServicesTest {
     var pool = poolOf(target, dial(target));
     var socket = accepted.join();
     if (afterAnother) {
-      assertThat(call(pool, target, true).join()).isInstanceOf(Responded.class);
+      assertThat(call(pool, target, false).join()).isInstanceOf(Responded.class);
     }
     socket.config().setOption(leastTimeToLive, 255);
-    // A once call would not leave on a connection that has yet to carry anything.
-    var result = call(pool, target, afterAnother);
+    // A once call would leave on neither connection.
+    var result = call(pool, target, false);
     Thread.sleep(100);
     // All in one task, so that the next copy of the request finds the service gone.
     loop.execute(

@@ -407,7 +407,9 @@ public final class Caller {
             grant.trace,
             intent.getRequest(),
             timeoutMillis(intent),
-            intent.getHttp(),
+            intent.getEnds() == Intent.Ends.NOTHING
+                ? intent.getHttp()
+                : intent.getHttp().toBuilder().setUnblocks(true).build(),
             true,
             intent.getKind() == Intent.Kind.ONCE,
             call);
