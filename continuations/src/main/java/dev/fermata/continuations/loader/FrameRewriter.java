@@ -136,7 +136,8 @@ final class FrameRewriter {
     code.add(save);
     saved.forEach(this::push);
     Type result = Type.getReturnType(method.desc);
-    code.add(list(frames.load(), new LdcInsnNode(number), call(Frames.class, "push", int.class)));
+    code.add(
+        list(frames.load(), new LdcInsnNode(number), call(Frames.class, "pushSite", int.class)));
     code.add(list(zero(result), new InsnNode(result.getOpcode(IRETURN))));
 
     code.add(restore);

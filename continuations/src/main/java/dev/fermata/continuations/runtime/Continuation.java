@@ -34,6 +34,8 @@ public final class Continuation {
   /** The frames' references, or the arguments before the first run; null if running or ended. */
   private @Nullable Object @Nullable [] references;
 
+  private long sites;
+
   Continuation(Entry entry, @Nullable Object receiver, @Nullable Object[] arguments) {
     this.entry = entry;
     this.receiver = receiver;
@@ -79,6 +81,14 @@ public final class Continuation {
     return primitives == null ? Location.UNKNOWN : entry.site((int) primitives[0]);
   }
 
+  /**
+   * A hash of the stack of calls in which it last suspended. It is a sum, so the frames that two
+   * stacks share drop out of their difference. A checkpoint does not hold it.
+   */
+  public long sites() {
+    return sites;
+  }
+
   public Entry entry() {
     return entry;
   }
@@ -114,6 +124,7 @@ public final class Continuation {
       }
       primitives = Arrays.copyOf(frames.primitives, frames.primitiveCount);
       references = Arrays.copyOf(frames.references, frames.referenceCount);
+      sites = frames.sites;
       return SUSPENDED;
     } catch (InvocationTargetException e) {
       return ending(e.getTargetException());

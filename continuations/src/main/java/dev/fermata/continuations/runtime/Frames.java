@@ -35,6 +35,9 @@ public final class Frames {
   int primitiveCount;
   int referenceCount;
 
+  /** A sum over the sites of the frames that were last saved. */
+  long sites;
+
   /** The run that this one is nested in; null for the state of a thread that is in no run. */
   private final @Nullable Frames outer;
 
@@ -232,6 +235,7 @@ public final class Frames {
           "only a host method that is declared to wait, called by a program, may suspend");
     }
     unwinding = true;
+    sites = 0;
   }
 
   void beginResuming(
@@ -272,6 +276,13 @@ public final class Frames {
 
   public void push(int value) {
     push((long) value);
+  }
+
+  /** Ends a frame with the number of the site at which its method is suspended. */
+  public void pushSite(int number) {
+    push(number);
+    long mixed = (number + 1) * 0x9e3779b97f4a7c15L;
+    sites += mixed * (mixed >>> 29);
   }
 
   public void push(float value) {

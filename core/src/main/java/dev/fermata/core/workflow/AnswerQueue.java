@@ -1,23 +1,14 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.schema.Intent;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The answers that a run's branches wait for, in the order in which they were recorded.
- *
- * <p>Invariant: only an answer that is {@linkplain #postpone postponed} is overtaken.
- */
+/** The answers that a run's branches wait for, in the order in which they were recorded. */
 final class AnswerQueue {
   private final PriorityQueue<KnownCall> queue =
       new PriorityQueue<>(Comparator.comparingInt(call -> call.place));
-  private final List<KnownCall> postponed = new ArrayList<>(0);
-  private Collection<Branch> goingFirst = List.of();
   private int nextMessage = Integer.MAX_VALUE;
 
   void add(KnownCall call) {
@@ -26,7 +17,6 @@ final class AnswerQueue {
 
   void remove(KnownCall call) {
     queue.remove(call);
-    postponed.remove(call);
   }
 
   /** Returns the branch that waits for the earliest answer, or null. */
@@ -46,22 +36,14 @@ final class AnswerQueue {
     nextMessage = place;
   }
 
-  /** Sets the answers after that place aside, but for those of some branches. */
-  void postpone(int place, Collection<Branch> except) {
-    goingFirst = except;
-    queue.removeIf(it -> it.place > place && !except.contains(it.waiter) && postponed.add(it));
-  }
-
-  /** Whether the postponement lasts until this call or timer is answered. */
-  boolean isPostponedFor(Intent call) {
-    return goingFirst.stream()
-        .map(it -> it.waitingFor == null ? null : it.waitingFor.awaitedCall())
-        .anyMatch(it -> it != null && it.getCall().equals(call.getCall()));
-  }
-
-  void endPostponement() {
-    goingFirst = List.of();
-    queue.addAll(postponed);
-    postponed.clear();
+  /** Returns the earliest that passes the test, or null. */
+  @Nullable KnownCall first(Predicate<KnownCall> test) {
+    if (nextBranch() == null || test.test(queue.element())) {
+      return queue.peek();
+    }
+    return queue.stream()
+        .filter(it -> it.waiter != null && test.test(it))
+        .min(queue.comparator())
+        .orElse(null);
   }
 }

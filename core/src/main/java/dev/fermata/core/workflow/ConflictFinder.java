@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Found;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,54 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
   record Found(Stop why, List<ByteString> toWaive) {}
 
   @Nullable Found onceAllWait() {
+    interpreter.transcript().listen();
     var ledger = interpreter.ledger();
-    var sender = ledger.isInDebt() ? senderOfANewDeed() : null;
-    return sender == null || mayStillPay() ? overALateMessage() : overADebt(sender);
+    var sender = ledger.holdsDeedsBack() ? calls.firstSender(ledger::isNewDeed) : null;
+    return sender == null || mayStillPay() ? null : beforeActing(sender);
+  }
+
+  /**
+   * Returns why the run may neither send a new deed nor commit, or null if it may.
+   *
+   * @param sender the branch that waits for a new deed, or null if the run has returned
+   */
+  @Nullable Found beforeActing(@Nullable Branch sender) {
+    var ledger = interpreter.ledger();
+    if (ledger.isInDebt()) {
+      var deeds = ledger.owed().stream().map(CallFacts::getCall).toList();
+      return new Found(Conflicts.of(ledger, calls, sender), deeds);
+    }
+    return interpreter.transcript().holdsAReply() ? without(Conflicts.nextActOf(sender)) : null;
+  }
+
+  /** A run may abort, unless that may be for want of a reply which it has not been given yet. */
+  @Nullable Found beforeAborting() {
+    return interpreter.transcript().mayHaveMissedAReply() ? without("abort") : null;
+  }
+
+  Found over(ReplyCheck.Doubt doubt) {
+    var ledger = interpreter.ledger();
+    var sender = ledger.isInDebt() ? calls.firstSender(ledger::isNewDeed) : null;
+    if (sender != null && !mayStillPay()) {
+      return Objects.requireNonNull(beforeActing(sender)); // A changed deed says more.
+    }
+
+    var where =
+        doubt.waiter() == null
+            ? new BranchStates(interpreter.tree().branches()).firstWait()
+            : doubt.waiter().location();
+    return overAReply(Conflicts.of(doubt, where));
+  }
+
+  private @Nullable Found without(String act) {
+    var old = interpreter.transcript().old();
+    return interpreter.ledger().isOnTrial()
+        ? null
+        : overAReply(Conflicts.without(old.hasReplies() ? old.firstReply() : null, act));
+  }
+
+  private Found overAReply(Stop why) {
+    return new Found(why, List.of(interpreter.transcript().askForWaiver()));
   }
 
   /** Timers restart and old answers come at once, so one branch can get ahead of another. */
@@ -30,67 +76,5 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
         && interpreter.tree().branches().stream()
             .anyMatch(
                 it -> it.waitingFor != null && ledger.leadsToADebt(it.waitingFor.awaitedCall()));
-  }
-
-  /** The drain after a slice sends deeds too, unless a debt holds them back. */
-  @Nullable Found afterASlice() {
-    boolean sends =
-        !interpreter.isReplaying()
-            && !interpreter.ledger().isInDebt()
-            && senderOfANewDeed() != null;
-    return sends && !interpreter.ledger().isOnTrial() ? overALateMessage() : null;
-  }
-
-  /**
-   * @param sender the branch that waits for a new deed, or null if the run has returned
-   */
-  Found overADebt(@Nullable Branch sender) {
-    var ledger = interpreter.ledger();
-    var deeds = ledger.owed().stream().map(CallFacts::getCall).toList();
-    return new Found(Conflicts.of(ledger, calls, sender), deeds);
-  }
-
-  Found overALateTuple(Branch doubter) {
-    return new Found(
-        Conflicts.overALateTuple(doubter), List.of(interpreter.lateTuples().askForWaiver()));
-  }
-
-  /** The wait may have been the tuple's own, so no new deed may tell of its timeout. */
-  @Nullable Found overAnOversight() {
-    var ledger = interpreter.ledger();
-    if (interpreter.isReplaying() || ledger.isInDebt() || senderOfANewDeed() == null) {
-      return null;
-    }
-    var lateTuples = interpreter.lateTuples();
-    for (var oversight : lateTuples.openOversights()) {
-      boolean isJoined = interpreter.tree().find(oversight.branch()) == null;
-      for (var branch : interpreter.tree().branches()) {
-        if (branch.waitingFor instanceof Wait.Calling(var call, _)
-            && ledger.isNewDeed(call)
-            && (isJoined || branch.isWithin(oversight.branch()))) {
-          return new Found(
-              Conflicts.overAnOversight(branch, call), lateTuples.askForWaiverOfOversights());
-        }
-      }
-    }
-    return null;
-  }
-
-  private @Nullable Found overALateMessage() {
-    var late = interpreter.mailroom().late();
-    for (var message : interpreter.mailroom().undelivered()) {
-      var doubter = late.doubter(message, senderOfANewDeed());
-      if (doubter != null) {
-        var why = Conflicts.overALateMessage(message.getEnvelope(), doubter);
-        return new Found(why, List.of(late.askForWaiver(message)));
-      } else if (late.holdsUpLaterOnes(message)) {
-        break;
-      }
-    }
-    return null;
-  }
-
-  private @Nullable Branch senderOfANewDeed() {
-    return calls.firstSender(interpreter.ledger()::isNewDeed);
   }
 }

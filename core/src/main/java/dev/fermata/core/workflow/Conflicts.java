@@ -1,18 +1,19 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Envelope;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.journal.Line;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Words the pause of a workflow whose new run does not make a deed of an earlier one. */
+/** Words the pause of a workflow whose new run departs from a deed or a reply of an earlier one. */
 public final class Conflicts {
   public static final String REASON = "conflict";
 
-  public static final String LATE_TUPLE = "a tuple that came after a wait had timed out";
+  /** Part of the detail of each conflict over a reply. */
+  public static final String OVER_A_REPLY = "Nothing shows which wait that reply is for";
 
   /** How many of the latest false claims a conflict names. */
   public static final int MAX_CAUSES = 3;
@@ -55,54 +56,60 @@ public final class Conflicts {
    * @param sender the branch that waits for a new deed, or null if the run has returned
    */
   static Stop of(Ledger ledger, KnownCalls calls, @Nullable Branch sender) {
-    var next =
-        sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
-            ? "send the deed %s (%s)"
-                .formatted(Descriptions.textOf(Descriptions.label(deed)), sender.location())
-            : "commit";
     var owed = Descriptions.some(ledger.owed(), MAX_DEEDS, deed -> describe(deed, calls));
     return new Stop(
         REASON,
         "It would %s, but it owes what an earlier run has sent: %s.\n%s"
-            .formatted(next, owed, ADVICE));
+            .formatted(nextActOf(sender), owed, ADVICE));
   }
 
-  static Stop overALateTuple(Branch reader) {
+  /**
+   * @param sender the branch that waits for a new deed, or null if the run has returned
+   */
+  static String nextActOf(@Nullable Branch sender) {
+    return sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
+        ? "send the deed %s (%s)"
+            .formatted(Descriptions.textOf(Descriptions.label(deed)), sender.location())
+        : "commit";
+  }
+
+  /**
+   * @param reply the line of one that an earlier run had got, or null for a new one
+   */
+  static Stop without(@Nullable Line reply, String act) {
+    var which =
+        reply == null
+            ? "a reply that came while it repeated a timeout"
+            : describe(reply) + ", which an earlier run had got";
+    return overAReply("It would %s without %s.".formatted(act, which));
+  }
+
+  static Stop of(ReplyCheck.Doubt doubt, Location where) {
+    var reply = describe(doubt.reply());
+    return overAReply(
+        doubt.isOld()
+            ? "An earlier run had got %s, but this one has had other calls, reports or waits (%s)."
+                .formatted(reply, where)
+            : "It would get %s, but only an earlier run has had a call or timeout before that (%s)."
+                .formatted(reply, where));
+  }
+
+  private static Stop overAReply(String what) {
     return new Stop(
         REASON,
         """
-        The match at %s would get %s. A rewind has undone that timeout, \
-        and nothing shows that this is not the same wait.
-        Nothing was committed. Resume the workflow with --waive if the match is to have the tuple. \
-        Otherwise take the tuple away and resume it, or cancel it.
+        %s %s.
+        Nothing was committed. Resume the workflow with --waive if the next wait that matches is to \
+        have it. Otherwise cancel the workflow.
         The usual cures in the program:
-        - Make a call, such as a reminder, between a wait that times out and the next one.
-        - Give each wait a channel or a pattern of its own, or wait once in place of polling.
-        - Make the matches that may turn false after the waits."""
-            .formatted(reader.location(), LATE_TUPLE));
+        - Make the matches that may turn false after the last reply, or reserve their tuples.
+        - Until then, keep what was matched out of requests, labels, progress and the choice of waits."""
+            .formatted(what, OVER_A_REPLY));
   }
 
-  static Stop overALateMessage(Envelope message, Branch doubter) {
-    return new Stop(
-        REASON,
-        """
-        The message %s/%s came after a wait had timed out, and may be the reply to a later call. \
-        A rewind has undone that timeout, and nothing shows which wait it is for (%s).
-        Nothing was committed. Resume the workflow with --waive if the next wait is to have the \
-        message. Otherwise cancel it."""
-            .formatted(message.getMailbox(), message.getId(), doubter.location()));
-  }
-
-  static Stop overAnOversight(Branch sender, Intent deed) {
-    return new Stop(
-        REASON,
-        """
-        It would send the deed %s (%s) after a timeout, though that wait has passed over %s. \
-        A rewind has changed the waits, and the tuple may have been this one's.
-        Nothing was committed. Resume the workflow with --waive if the deed is to be sent. \
-        Otherwise cancel it."""
-            .formatted(
-                Descriptions.textOf(Descriptions.label(deed)), sender.location(), LATE_TUPLE));
+  private static String describe(Line reply) {
+    return (reply.getKind() == Line.Kind.MESSAGE ? "the message " : "a tuple on ")
+        + reply.getSubject();
   }
 
   private static String describe(CallFacts deed, KnownCalls calls) {

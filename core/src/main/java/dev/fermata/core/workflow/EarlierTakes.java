@@ -14,7 +14,9 @@ import java.util.Map;
 /**
  * Has a take that is made again after a rewind prefer the tuples that it had. A shard steers takers
  * apart in the order in which they come, so a crowd that is rewound would swap its tuples. A take
- * that was not steered has the oldest, finds those again, and needs no memo.
+ * that was not steered has the oldest, finds those again, and needs no memo. But a new copy of a
+ * tuple that was taken before is as old as that. A wait has its line in the {@link Transcript}
+ * against this, and a poll gets a memo.
  *
  * <p>A take is known by its pattern, and by how many copies the run has taken from that channel.
  * This only avoids conflicts. Safety does not rest on it.
@@ -44,8 +46,12 @@ final class EarlierTakes {
         : Stored.parse(EarlierTake.parser(), memo.getBody().toByteArray()).getTuplesList();
   }
 
-  /** Notes the result of a new read, before its takes are staged. */
-  void found(List<Want> wants, Finding finding) {
+  /**
+   * Notes the result of a new read, before its takes are staged.
+   *
+   * @param isPoll whether the match does not wait, and follows something that has taken time
+   */
+  void found(List<Want> wants, Finding finding, boolean isPoll) {
     var takes = new LinkedHashMap<Pattern, EarlierTake.Builder>(0);
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
@@ -55,7 +61,7 @@ final class EarlierTakes {
             .addTuples(pick.getTuple());
       }
     }
-    takes.forEach((pattern, take) -> note(pattern, take.build()));
+    takes.forEach((pattern, take) -> note(pattern, take.build(), isPoll));
   }
 
   void drained() {
@@ -63,11 +69,12 @@ final class EarlierTakes {
     undrained.clear();
   }
 
-  private void note(Pattern pattern, EarlierTake take) {
+  private void note(Pattern pattern, EarlierTake take, boolean isPoll) {
     var earlier = of(pattern);
     boolean needed =
         earlier.isEmpty()
             ? channels.pageCache().wasSteered(pattern)
+                || (isPoll && channels.takenFrom(pattern.getChannel()) > 0)
             : !earlier.equals(take.getTuplesList());
     if (needed && take.getSerializedSize() <= MAX_BYTES) {
       undrained.put(keyOf(pattern), take.toByteString());

@@ -25,6 +25,7 @@ final class JournalTail {
   private static final int BYTES_FOR_ONE_EVENT = 1_024;
 
   private final long loadedLength;
+  private final long storedLength;
   private long checkpointAt;
 
   /**
@@ -59,6 +60,7 @@ final class JournalTail {
     position = checkpointAt;
     length = checkpointAt + events.size();
     loadedLength = length;
+    storedLength = checkpointAt + drained;
     events.forEach(event -> effort += effortOf(event));
   }
 
@@ -114,6 +116,11 @@ final class JournalTail {
   /** Whether an event has been added since the load or the rewind. */
   boolean hasGrown() {
     return length > loadedLength;
+  }
+
+  /** Whether the home had all its events at the load or the rewind. */
+  boolean wasAllStored() {
+    return length == storedLength;
   }
 
   long sinceCheckpoint() {

@@ -50,13 +50,26 @@ final class KnownCall {
     return intent != null && intent.getKind() == Intent.Kind.TIMER;
   }
 
+  /** For a timer, the key of the first one that any run had in its place. Otherwise null. */
+  @Nullable ByteString origin() {
+    if (facts == null || facts.getKind() != Intent.Kind.TIMER) {
+      return null;
+    }
+    return facts.getPreceding().isEmpty() ? key : facts.getPreceding();
+  }
+
+  /** Whether its answer only says that an earlier run had stopped waiting. */
+  boolean isGivenUp() {
+    return answer != null && intent != null && Timeouts.isGivenUp(answer, intent);
+  }
+
+  boolean hasFired() {
+    return origin() != null && answer != null && answer.getKind() != Answer.Kind.CANCELLED;
+  }
+
   /** Whether it is that timer or a restart of it, and has fired. */
   boolean hasFiredFor(ByteString timer) {
-    return facts != null
-        && facts.getKind() == Intent.Kind.TIMER
-        && answer != null
-        && answer.getKind() != Answer.Kind.CANCELLED
-        && (key.equals(timer) || facts.getPreceding().equals(timer));
+    return hasFired() && (key.equals(timer) || timer.equals(origin()));
   }
 
   boolean needsIntent() {

@@ -36,30 +36,16 @@ final class Mailroom {
    * @param answered the {@link Keys#number} of each message that the run has answered
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
-  record Saved(Map<String, Integer> delivered, long[] answered, Misses.Saved misses) {
-    static final Saved NOTHING = new Saved(Map.of(), new long[0], Misses.Saved.NOTHING);
-  }
+  record Saved(Map<String, Integer> delivered, long[] answered) {}
 
   private final Interpreter interpreter;
   private final KnownCalls calls;
   private final Map<String, Integer> delivered = new LinkedHashMap<>(0);
-  private final Misses misses;
-  private final LateMessages late;
   private Set<Long> answered = Set.of();
 
   Mailroom(Interpreter interpreter, KnownCalls calls) {
     this.interpreter = interpreter;
     this.calls = calls;
-    misses = new Misses(interpreter, calls);
-    late = new LateMessages(interpreter, calls, misses);
-  }
-
-  Misses misses() {
-    return misses;
-  }
-
-  LateMessages late() {
-    return late;
   }
 
   static boolean isMailbox(Want want) {
@@ -99,16 +85,21 @@ final class Mailroom {
     if (calls.mailboxes().isEmpty()) {
       return null;
     }
-    var first = late.firstFree(undelivered());
+    var first = undelivered().stream().findFirst().orElse(null);
     int place = first == null ? Integer.MAX_VALUE : calls.placeOf(first.getCall());
     calls.deliverable().nextMessageIsAt(place);
     return calls.deliverable().nextPlace() == place ? first : null;
   }
 
+  /** Whether a message for one of the match's mailboxes has been recorded, but not delivered. */
+  boolean hasMailFor(Wait.Matching match) {
+    return match.wants().stream()
+        .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
+  }
+
   /** Follows the event that records this. */
   void deliver(Answer message) {
     var envelope = message.getEnvelope();
-    misses.delivering(envelope.getMailbox());
     delivered.put(envelope.getMailbox(), envelope.getNumber() + 1);
     var channel = patternOf(envelope.getMailbox()).getChannel();
     var number = ByteString.copyFromUtf8(Integer.toString(envelope.getNumber()));
@@ -164,14 +155,10 @@ final class Mailroom {
   }
 
   Saved save() {
-    var missed = misses.save();
-    return delivered.isEmpty() && missed.equals(Misses.Saved.NOTHING)
-        ? Saved.NOTHING
-        : new Saved(delivered, answered.stream().mapToLong(Long::longValue).toArray(), missed);
+    return new Saved(delivered, answered.stream().mapToLong(Long::longValue).toArray());
   }
 
   void restore(Saved saved) {
-    misses.restore(saved.misses());
     delivered.putAll(saved.delivered());
     answered = new LinkedHashSet<>(Arrays.stream(saved.answered()).boxed().toList());
   }

@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  * such renaming is an event, so a replay never depends on what else the call table holds.
  */
 final class Names {
-  /** What a checkpoint of format 8 holds in place of {@link Interpreter.Bookkeeping}. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
-  record Saved(long[] used, long[] taken, int latestOnPrivateChannels, ByteString lastAnswer) {}
-
   private final JournalTail journal;
   private final ByteString secret;
   private final Set<Long> taken = new LinkedHashSet<>(0);

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.journal.SeenCopies;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Carries each branch's {@link Past} along every edge by which one thing can influence another:
@@ -18,8 +19,18 @@ final class Pasts {
   /** The pasts of all who have changed a channel in this run. */
   record OfChannel(ChannelId channel, Past past) {}
 
+  record Saved(List<OfChannel> channels, List<OfChannel> emptied, Past emptiedLongAgo) {}
+
+  /** A loop may empty any number of private channels. Beyond so many, the oldest share one past. */
+  private static final int MAX_EMPTIED = 64;
+
   private final KnownCalls calls;
   private final Map<ChannelId, Past> channels = new LinkedHashMap<>(0);
+
+  /** The pasts that private channels had when they became empty. */
+  private final SequencedMap<ChannelId, Past> emptied = new LinkedHashMap<>(0);
+
+  private Past emptiedLongAgo = Past.NONE;
 
   Pasts(KnownCalls calls) {
     this.calls = calls;
@@ -39,9 +50,6 @@ final class Pasts {
       for (var header : answer.getHeadersList()) {
         outcome = Keys.mix(outcome, Keys.hash(header.toByteString()));
       }
-    }
-    if (call.getKind() != Intent.Kind.TIMER) {
-      branch.lastCall = Keys.number(key);
     }
     var deed = Ledger.isDeed(call) && KnownCalls.isResponse(answer) ? key : ByteString.EMPTY;
     branch.past = merged(branch.past, new Past(Keys.mix(Keys.number(key), outcome), deed));
@@ -63,6 +71,13 @@ final class Pasts {
         branch.past = merged(branch.past, others);
       }
     }
+    for (var ceiling : finding.getCeilingsList()) {
+      var want = matching.wants().get(ceiling.getWant());
+      if (!want.shared()) {
+        sawTooFew(branch, want.channel());
+      }
+    }
+
     for (var pick : finding.getPicksList()) {
       var want = matching.wants().get(pick.getWant());
       if (want.takes()) {
@@ -81,19 +96,37 @@ final class Pasts {
     channels.put(channel, new Past(before.hash() + Keys.mix(by.path, by.past.hash()), latestDeed));
   }
 
-  /** An empty private channel passes nothing on, and a loop may make any number of them. */
+  /** From now on, what has happened on a private channel shows only in what a match lacks there. */
   void emptied(ChannelId channel) {
-    channels.remove(channel);
+    var past = channels.remove(channel);
+    if (past != null) {
+      emptied.merge(channel, past, this::merged);
+    }
+    if (emptied.size() > MAX_EMPTIED) {
+      emptiedLongAgo = merged(emptiedLongAgo, emptied.pollFirstEntry().getValue());
+    }
   }
 
-  List<OfChannel> save() {
-    return channels.entrySet().stream()
-        .map(it -> new OfChannel(it.getKey(), it.getValue()))
-        .toList();
+  Saved save() {
+    return new Saved(listOf(channels), listOf(emptied), emptiedLongAgo);
   }
 
-  void restore(List<OfChannel> saved) {
-    saved.forEach(it -> channels.put(it.channel(), it.past()));
+  void restore(Saved saved) {
+    saved.channels().forEach(it -> channels.put(it.channel(), it.past()));
+    saved.emptied().forEach(it -> emptied.put(it.channel(), it.past()));
+    emptiedLongAgo = saved.emptiedLongAgo();
+  }
+
+  private void sawTooFew(Branch branch, ChannelId channel) {
+    for (var takers : List.of(emptied.getOrDefault(channel, Past.NONE), emptiedLongAgo)) {
+      if (!takers.equals(Past.NONE)) {
+        branch.past = merged(branch.past, takers);
+      }
+    }
+  }
+
+  private static List<OfChannel> listOf(Map<ChannelId, Past> pasts) {
+    return pasts.entrySet().stream().map(it -> new OfChannel(it.getKey(), it.getValue())).toList();
   }
 
   private Past merged(Past own, Past other) {

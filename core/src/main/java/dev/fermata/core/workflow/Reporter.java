@@ -26,6 +26,7 @@ final class Reporter {
       Comparator.comparing(Held::name).thenComparing(Held::value).thenComparingInt(Held::branch);
 
   private final Tree tree;
+  private final Transcript transcript;
 
   /** Those of branches that have ended stay until the next use. */
   private final List<Held> labels = new ArrayList<>(0);
@@ -35,12 +36,16 @@ final class Reporter {
   /** Null after a change. */
   private @Nullable SelfReport report = SelfReport.getDefaultInstance();
 
-  Reporter(Tree tree) {
+  Reporter(Tree tree, Transcript transcript) {
+    this.transcript = transcript;
     this.tree = tree;
   }
 
   void publish(ByteString json) {
     Budget.PROGRESS_BYTES.check(json.size());
+    if (!json.equals(progress)) {
+      transcript.reported(Keys.hash(json));
+    }
     progress = json;
     report = null;
   }
@@ -57,6 +62,11 @@ final class Reporter {
     report = null;
     Budget.LABELS.check((long) labels.size() + given.size());
     labels.addAll(given);
+    long change = Keys.hash(ByteString.copyFromUtf8(name));
+    for (var label : given) {
+      change += Keys.hash(ByteString.copyFromUtf8(name + "=" + label.value));
+    }
+    transcript.reported(change);
   }
 
   SelfReport report() {

@@ -30,9 +30,11 @@ final class Vote {
 
   private final KnownCalls calls;
   private final Names names;
+  private final Transcript transcript;
   private final List<Confirm> asked = new ArrayList<>();
 
-  Vote(KnownCalls calls, Names names) {
+  Vote(KnownCalls calls, Names names, Transcript transcript) {
+    this.transcript = transcript;
     this.calls = calls;
     this.names = names;
   }
@@ -54,6 +56,7 @@ final class Vote {
       if (!calls.isAwaited(key)) {
         calls.attach(participant.toBuilder().setCall(key).build(), root);
         calls.use(key);
+        transcript.called(root, participant);
       }
       if (answer == null) {
         return new Pause.Waiting(List.of());

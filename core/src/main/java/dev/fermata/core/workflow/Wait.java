@@ -42,6 +42,19 @@ sealed interface Wait {
       return Want.firstShared(wants) != null;
     }
 
+    boolean takesFromSpace() {
+      return wants.stream().anyMatch(it -> it.shared() && it.takes());
+    }
+
+    boolean hasMailbox() {
+      for (int i = 0; i < wants.size(); i++) {
+        if (Mailroom.isMailbox(wants.get(i))) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     /** Returns the non-blocking form. After a timeout, one last read decides the result. */
     Matching expired() {
       return new Matching(wants, asked, form, false, timer);

@@ -214,7 +214,9 @@ final class ExecutionHarness {
   }
 
   private void record(Intent intent) {
-    sent.add(intent);
+    if (!Keys.isLasting(intent.getCall())) { // Those are the memos of the transcript.
+      sent.add(intent);
+    }
     answers.remove(intent.getCall());
     if (intent.getKind() == Intent.Kind.MEMO) {
       deliver(Answer.newBuilder().setCall(intent.getCall()).setBody(intent.getRequest()).build());

@@ -9,25 +9,62 @@ import dev.fermata.core.schema.Intent;
 import org.junit.jupiter.api.Test;
 
 class LateMessagesTest {
+  private static final Program PROGRAM = ExecutionHarness.load(Interview.class);
+
   /** The home logs the message while the second wait's append is on its way. Then it is rewound. */
   @Test
   void aReplyThatNoRunWasGivenIsLateWhereverTheLogHasIt() {
-    var program = ExecutionHarness.load(Interview.class);
-    var first =
-        new ExecutionHarness(
-            program, "interview", new Interview.Text("insurance?"), new FakeSpace());
-    for (int answers = 0; answers < 3; answers++) {
-      first.settle();
-      first.answer(first.open.values().iterator().next());
-    }
+    var first = atTheSecondWait();
     int logged = first.history().getAnswersCount();
     first.settle();
 
     var rewound =
         withoutJournalAndTimers(first.history().toBuilder().addAnswers(logged - 1, yes()));
 
-    assertThat(new ExecutionHarness(program, rewound, new FakeSpace()).result())
+    assertThat(new ExecutionHarness(PROGRAM, rewound, new FakeSpace()).result())
         .isEqualTo("\"none yes\"");
+  }
+
+  @Test
+  void aJournalThatHasNoTranscriptGetsOneFromItsReplay() {
+    var first = atTheSecondWait();
+    first.settle();
+    var parked = withoutTranscript(first.history()).addAnswers(yes()).build();
+    var upgraded = new ExecutionHarness(PROGRAM, parked, new FakeSpace());
+    assertThat(upgraded.result()).isEqualTo("\"none yes\"");
+
+    var rewound = withoutJournalAndTimers(upgraded.history().toBuilder());
+
+    assertThat(new ExecutionHarness(PROGRAM, rewound, new FakeSpace()).result())
+        .isEqualTo("\"none yes\"");
+  }
+
+  @Test
+  void oneThatWasRewoundWithoutATranscriptIsPausedAtItsNextReply() {
+    var first = atTheSecondWait();
+    first.settle();
+    var rewound = withoutJournalAndTimers(withoutTranscript(first.history()).addAnswers(yes()));
+
+    var ending = new ExecutionHarness(PROGRAM, rewound, new FakeSpace()).finish();
+
+    assertThat(ending.getPause()).isTrue();
+    assertThat(ending.getDetail()).contains(Conflicts.OVER_A_REPLY);
+  }
+
+  private static ExecutionHarness atTheSecondWait() {
+    var first =
+        new ExecutionHarness(
+            PROGRAM, "interview", new Interview.Text("insurance?"), new FakeSpace());
+    for (int answers = 0; answers < 3; answers++) {
+      first.settle();
+      first.answer(first.open.values().iterator().next());
+    }
+    return first;
+  }
+
+  private static History.Builder withoutTranscript(History history) {
+    var others = history.getAnswersList().stream().filter(it -> !Keys.isLasting(it.getCall()));
+    return history.toBuilder().clearAnswers().addAllAnswers(others.toList());
   }
 
   private static Answer yes() {

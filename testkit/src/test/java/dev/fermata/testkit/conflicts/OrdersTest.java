@@ -116,7 +116,7 @@ class OrdersTest {
           cluster.put(Orders.OPEN, new Order("a"));
         });
 
-    assertConflict(run, "shipped");
+    run.committed();
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));

@@ -35,12 +35,17 @@ class RacesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"outwaitTwoCalls", "outrunACall"})
-  void aLateAnswerThatNowWinsIsNotAnnouncedToo(String type) {
+  void aLateAnswerIsNotAnnouncedToo(String type) {
     var run = start(type, "");
     shop.next().answer(SHIP);
     replaceTheLine(run);
 
-    assertOnlyHeard(REFUND, run);
+    if (type.equals("outwaitTwoCalls")) {
+      run.committed(); // It had lost to a timer, and so loses again.
+      assertThat(buyer.requests()).containsExactly(REFUND);
+    } else {
+      assertOnlyHeard(REFUND, run);
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.messages.Rewound.Text;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,13 +30,17 @@ class CatchingUpTest {
   }
 
   @Test
-  void aNewDeedDoesNotHoldBackTheTimerOfAListenerThatHasMoved() {
+  void aNewDeedBeforeAnOldMessagePausesItUntilAWaiver() {
     var run =
         rewound("sleep 50, deed old; left 30, wait", "sleep 50, deed old; deed new; left 30, wait");
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(requests()).containsExactly("old");
+    run.waive();
+    send(run, Rewound.LEFT, "next");
     skip(120);
 
     assertThat(requests()).containsExactly("old", "new");
-    assertThat(run.result(Text.class).text()).isEqualTo("none late");
+    assertThat(run.result(Text.class).text()).isEqualTo("late next");
   }
 
   @Test
@@ -43,12 +48,15 @@ class CatchingUpTest {
     var run =
         rewound(
             "left 30, wait; ask a, right 10", "left 30, wait; ask b, right 10, ask c, right 90");
+    Outcomes.assertDoubtsAReply(run);
+    run.waive();
+    send(run, Rewound.LEFT, "next");
     assertThat(requests()).containsExactly("a", "b");
 
     send(run, Rewound.RIGHT, "to-b");
     skip(180);
 
-    assertThat(run.result(Text.class).text()).isEqualTo("none late to-b none");
+    assertThat(run.result(Text.class).text()).isEqualTo("late next to-b none");
   }
 
   @Test
@@ -57,7 +65,7 @@ class CatchingUpTest {
         rewound(
             "left 30, wait; ask a, right 10, ask c, right 40",
             "left 30, wait; ask b, right 10, ask c, right 40");
-    assertThat(requests()).containsExactly("a", "c", "b");
+    assertThat(run.status().hasPaused()).as("before any wait has timed out").isTrue();
 
     send(run, Rewound.RIGHT, "to-b-or-c");
     skip(180);

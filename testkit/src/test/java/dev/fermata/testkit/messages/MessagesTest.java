@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Sent;
 import dev.fermata.testkit.Stub;
@@ -123,6 +124,8 @@ class MessagesTest {
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(run.paused().getDetail()).contains("reply to notes/1 {\"text\":\"old\"}");
     run.waive();
+    assertThat(run.paused().getDetail()).as("it followed the first reply").contains("bell/ring");
+    run.waive();
     assertThat(run.result(String.class)).isEqualTo("new");
     assertThat(sent.reply().text()).isEqualTo("old");
   }
@@ -185,7 +188,7 @@ class MessagesTest {
   void aMessageThatMayBeForEitherWaitPausesTheWorkflow(String how, String ifWaived) {
     var run = rewoundAfterAYes(how);
 
-    assertThat(run.paused().getDetail()).contains("notes/1 came after a wait had timed out");
+    assertThat(run.paused().getDetail()).contains("the message notes/1", Conflicts.OVER_A_REPLY);
     assertThat(mail.requests()).doesNotContain(new Text("you said none"));
     run.waive();
     assertThat(run.result(String.class)).isEqualTo(ifWaived);
@@ -202,17 +205,17 @@ class MessagesTest {
   }
 
   @Test
-  void aYesThatComesWhileARewindShowsAnEarlierLabelMayBeEitherApprovers() {
+  void aRewindShowsNoEarlierLabelSoAYesIsThatOfTheApproverWhoIsShown() {
     var run = start("escalates");
     cluster.skip(ofMinutes(11));
     changeThePrice();
     cluster.skip(ofMinutes(11));
-    assertThat(run.labels().get("approver")).containsExactly("dana");
+    assertThat(run.labels().get("approver")).containsExactly("eve");
     note(run, "1", "yes");
 
-    assertThat(run.paused().getDetail()).contains("notes/1 came after a wait had timed out");
-    run.waive();
-    assertThat(ring(run)).isEqualTo("yes none none");
+    cluster.skip(ofMinutes(30));
+    assertThat(ring(run)).isEqualTo("none yes none");
+    assertThat(run.status().getRewinds()).isOne();
   }
 
   @Test

@@ -24,6 +24,7 @@ final class Switchboard {
     DEED,
     QUESTION,
     PREPARE,
+    TIME_A_CALL,
     // Those from here on listen.
     RECEIVE,
     POLL,
@@ -104,6 +105,12 @@ final class Switchboard {
       case DEED -> flow.call(MAIL, name);
       case QUESTION -> flow.call(MAIL.question(), name);
       case PREPARE -> flow.call(HOLD, name);
+      case TIME_A_CALL -> {
+        var call = flow.fork(branch -> branch.call(GATE, name));
+        if (flow.await(call.ended(), time).isEmpty()) {
+          flow.call(MAIL, name);
+        }
+      }
       case RECEIVE -> message = flow.receive(mailbox, time);
       case POLL -> {
         for (int i = 0; i < 4 && message.isEmpty(); i++) {

@@ -179,7 +179,7 @@ class ChangedOrdersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take", "timeout"})
-  void aTimerThatStartsAgainAndLosesToWhatCameAfterItIsAConflict(String way) {
+  void aTimerThatStartsAgainStillBeatsWhatCameAfterIt(String way) {
     put("a");
     gate.answer(ask -> ask);
     var run = cluster.start("fallsBack", new Way(way));
@@ -197,7 +197,7 @@ class ChangedOrdersTest {
     cluster.skip(MINUTE);
     cluster.failOver();
 
-    assertConflict(run, "fallback");
+    assertThat(run.result(String.class)).isEqualTo("fallback");
     assertThat(run.status().getRewinds()).isPositive();
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }
@@ -230,7 +230,7 @@ class ChangedOrdersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "leave"})
-  void aNewBranchsDeedBeforeAnOldOneIsAConflict(String way) {
+  void aNewBranchsDeedWaitsForTheOldOneThatFollowedATimer(String way) {
     var run = cluster.start("auditsOnTheSide", new Way(way));
     var late = shop.next();
     cluster.skip(HOUR.plus(MINUTE));
@@ -238,9 +238,9 @@ class ChangedOrdersTest {
       late.answer(late.request());
     }
     shop.answer(ask -> ask);
-    assertConflict(rewind(run, () -> put("a")), "fallback");
+    assertThat(rewind(run, () -> put("a")).result(String.class)).isEqualTo("fallback");
 
-    assertThat(bank.requests()).containsExactly(new Ask("fallback"));
+    assertThat(bank.requests()).containsExactly(new Ask("fallback"), new Ask("audit"));
   }
 
   @ParameterizedTest
@@ -252,7 +252,7 @@ class ChangedOrdersTest {
     var late = shop.next();
     cluster.skip(HOUR.plus(MINUTE));
     late.answer(late.request());
-    assertConflict(rewind(run, () -> put("b")), "refund");
+    assertThat(rewind(run, () -> put("b")).result(String.class)).isEqualTo("refund");
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }

@@ -46,14 +46,14 @@ class LatecomersTest {
   @ParameterizedTest
   @ValueSource(strings = {"remindsOnce", "watchesAfterACall"})
   void aLateApprovalShipsNothingThatWasRefunded(String type) {
-    assertConflict(rewound(type, "", "new"), "refund");
+    rewound(type, "", "new").committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
 
   @Test
   void norDoesANewBranchThatAsksForTheLateAnswer() {
-    assertConflict(rewound("asksForItsLine", "", "both"), "refund");
+    rewound("asksForItsLine", "", "both").committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
@@ -76,7 +76,7 @@ class LatecomersTest {
   @ParameterizedTest
   @ValueSource(strings = {"cancels", "closes", "joins", "joins until it is cancelled"})
   void aLateCallIsARivalThoughItsBranchTouchesNoChannel(String way) {
-    assertConflict(rewound("heedsTheApproval", way, "new"), "refund");
+    rewound("heedsTheApproval", way, "new").committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }

@@ -2,6 +2,7 @@ package dev.fermata.testkit.rewinds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 
 /** What the tests of rewinds expect of a run. */
@@ -14,6 +15,13 @@ public final class Outcomes {
     assertThat(paused.getReason()).as(paused.getDetail()).isEqualTo("conflict");
     assertThat(paused.getDetail())
         .containsSubsequence("an earlier run has sent: ", owed, "Nothing was");
+  }
+
+  /** Lets time pass until it is paused, and expects that to be over a reply. */
+  public static void assertDoubtsAReply(Run run) {
+    var paused = run.paused();
+    assertThat(paused.getReason()).as(paused.getDetail()).isEqualTo("conflict");
+    assertThat(paused.getDetail()).contains(Conflicts.OVER_A_REPLY);
   }
 
   /** It has neither ended nor been paused so far. */

@@ -1,7 +1,6 @@
 package dev.fermata.testkit.rewinds;
 
 import static dev.fermata.testkit.rewinds.Orders.HOUR;
-import static dev.fermata.testkit.rewinds.Outcomes.assertConflict;
 import static dev.fermata.testkit.rewinds.Refunds.LINES;
 import static dev.fermata.testkit.rewinds.Refunds.REFUND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,23 +45,23 @@ class RefundsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"racesForATuple", "looksLater"})
-  void aSleepForAReplacedLineThatLosesToALateApprovalIsAConflict(String type) {
+  void aSleepForAReplacedLineStillBeatsALateApproval(String type) {
     var run = approvedAfterFiveHours(type);
     var held = gate.next();
     cluster.take(LINES, OLD, 1);
     addALineAndWait(run, () -> held.answer(ORDER));
 
-    assertConflict(run, "refund");
+    run.committed();
     assertThat(bank.requests()).containsExactly(REFUND);
   }
 
   @Test
-  void soIsASleepAfterALongerTimeout() {
+  void soDoesASleepAfterALongerTimeout() {
     var run = approvedAfterFiveHours("sleepsAfterATimeout");
     var held = gate.next();
     addALineAndWait(run, () -> held.answer(ORDER));
 
-    assertConflict(run, "refund");
+    run.committed();
     assertThat(bank.requests()).containsExactly(REFUND);
   }
 

@@ -94,14 +94,14 @@ class ReplacedItemsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"within", "after"})
-  void aNewItemThatChangesTheWinnerOfARaceIsAConflict(String way) {
+  void aNewItemLeavesARaceItsWinner(String way) {
     var shop = cluster.stub(Orders.ASK, Ask.class);
     var run = start("races", way, "a");
     var late = shop.next();
     cluster.skip(ofMinutes(70));
     late.answer(new Ask("late"));
     rewind(run, () -> replace(order("a", 1), order("b", 1)));
-    assertConflict(run, "fallback");
+    run.committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }

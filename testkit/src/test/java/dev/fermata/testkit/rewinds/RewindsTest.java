@@ -239,17 +239,13 @@ class RewindsTest {
     swapSeat();
     held.answer(new Ask(""));
 
-    if (winner.equals("timer")) {
-      assertConflict(run, winner); // It starts afresh after the changed match.
-    } else {
-      assertThat(run.result(String.class)).isEqualTo(winner);
-    }
+    assertThat(run.result(String.class)).isEqualTo(winner);
     assertThat(bank.requests()).containsExactly(new Ask(winner));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "take"})
-  void aTimerThatHadWonAndNowLosesIsAConflict(String rival) {
+  void aTimerThatHadWonDoesNotLoseAfterAChangedCall(String rival) {
     var agency = cluster.stub(AGENCY, Ask.class);
     cluster.put(SEATS, new Item(1));
     Runnable change =
@@ -259,7 +255,12 @@ class RewindsTest {
           cluster.put(FIRST, new Item(0));
         };
 
-    assertConflict(rewound("racesAfterACall", rival, change), "timer");
+    var run = rewound("racesAfterACall", rival, change);
+    if (rival.equals("call")) {
+      assertThat(run.result(String.class)).isEqualTo("timer");
+    } else {
+      Outcomes.assertDoubtsAReply(run); // The tuple may be the reply to either quote.
+    }
     assertThat(bank.requests()).containsExactly(new Ask("timer"));
   }
 
@@ -280,6 +281,9 @@ class RewindsTest {
     var run = rewoundRace(variant, reminders);
     if (variant.equals("its parent")) {
       reminders.next().answer(new Ask(""));
+    } else if (variant.equals("against a take")) {
+      Outcomes.assertDoubtsAReply(run);
+      run.waive();
     }
 
     assertConflict(run, "winner");

@@ -10,7 +10,7 @@ import dev.fermata.testkit.waits.Questions.Text;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** More tuples can be late than a call table has room to remember. */
+/** A wait that times out again passes over any number of late tuples. */
 class LateCrowdTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 31_000})
@@ -28,6 +28,6 @@ class LateCrowdTest {
     call.answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    assertThat(run.result(String.class)).isEqualTo("late, and " + voters);
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.rewinds.Outcomes;
 import dev.fermata.testkit.waits.Questions.Asking;
 import dev.fermata.testkit.waits.Questions.Change;
 import dev.fermata.testkit.waits.Questions.Text;
@@ -199,12 +200,11 @@ class TimedOutWaitsTest {
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("new none yes");
   }
 
   @Test
-  void aRestartedWaitTakesAnyOtherTupleAtOnce() {
+  void aRestartedWaitGetsAnyOtherTupleAsASpareOne() {
     var run = atTheOldPrice("listensAboutAPrice", 1);
     reply("yes");
     changeThePrice();
@@ -213,7 +213,6 @@ class TimedOutWaitsTest {
     reply("spare");
 
     cluster.skip(ofMinutes(10));
-    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("new spare yes");
   }
 
@@ -269,44 +268,50 @@ class TimedOutWaitsTest {
   @CsvSource({
     "NONE, DEED",
     "MOVED, DEED",
-    "OTHER_PATTERN, DEED",
-    "WAIT_ADDED, DEED",
-    "WAIT_REMOVED, DEED",
     "NONE, QUESTION",
     "MOVED, QUESTION",
-    "OTHER_PATTERN, QUESTION",
-    "NONE, DEED_IN_A_BRANCH"
+    "NONE, DEED_IN_A_BRANCH",
+    "MOVED, NOTHING"
   })
   void aLateTupleGoesToTheWaitThatFollowsTheSameCall(Change change, Asking asking) {
     var run = rewoundAfterAYes(new Variation(change, asking));
 
     assertThat(run.result(String.class)).isEqualTo("none yes");
-    assertThat(mail.requests()).hasSize(2);
+    assertThat(mail.requests()).hasSize(asking == Asking.NOTHING ? 0 : 2);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "MOVED, NOTHING", "OTHER_PATTERN, NOTHING", "WAIT_ADDED, NOTHING", "WAIT_REMOVED, NOTHING",
-    "WAIT_ADDED, QUESTION", "WAIT_REMOVED, QUESTION", "NO_TIME_LEFT, DEED", "NO_TIMEOUT, NOTHING"
+    "OTHER_PATTERN, DEED",
+    "WAIT_ADDED, DEED",
+    "WAIT_REMOVED, DEED",
+    "OTHER_PATTERN, QUESTION",
+    "OTHER_PATTERN, NOTHING",
+    "WAIT_ADDED, NOTHING",
+    "WAIT_REMOVED, NOTHING",
+    "WAIT_ADDED, QUESTION",
+    "WAIT_REMOVED, QUESTION",
+    "NO_TIME_LEFT, DEED",
+    "NO_TIMEOUT, NOTHING"
   })
   void aLateTupleThatMayGoToTheEarlierWaitPausesTheWorkflow(Change change, Asking asking) {
     var run = rewoundAfterAYes(new Variation(change, asking));
 
-    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    Outcomes.assertDoubtsAReply(run);
     assertThat(cluster.count(REPLIES)).isOne();
   }
 
   @Test
-  void anEarlierWaitThatHasLostItsTimeoutWaitsForAReplyOfItsOwn() {
+  void anEarlierWaitThatHasLostItsTimeoutGetsTheLateTupleOnlyByAWaiver() {
     var run = rewoundAfterAYes(new Variation(Change.NO_TIMEOUT, Asking.DEED));
     reply("no");
 
     waiveALateTuple(run);
-    assertThat(run.result(String.class)).isEqualTo("no yes");
+    assertThat(run.result(String.class)).isEqualTo("yes no");
   }
 
   @Test
-  void aTupleStaysLateThoughTheRunThatTookItLastHadNoTimeout() {
+  void whatAWaiverHasDecidedOutlastsTheNextRewind() {
     var run = atTheOldPrice("confirmsAPrice", 1);
     reply("yes");
     changeThePrice();
@@ -318,14 +323,14 @@ class TimedOutWaitsTest {
     cluster.take(PRICES, new Text("new"), 1);
     gate.next().answer(new Text(""));
 
-    assertThat(pass(run)).isEqualTo("newer no yes");
+    assertThat(pass(run)).isEqualTo("newer yes no");
   }
 
   @Test
   void aWorkflowGoesOnOnceTheLateTupleIsTakenAway() {
     var run = rewoundAfterAYes(new Variation(Change.WAIT_ADDED, Asking.NOTHING));
     cluster.take(REPLIES, new Text("yes"), 1);
-    run.resume();
+    run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("none none");
   }
@@ -338,7 +343,11 @@ class TimedOutWaitsTest {
     reply("yes");
     cluster.skip(ofMinutes(11));
 
-    assertThat(pass(run)).isEqualTo("none yes");
+    if (change == Change.MOVED) {
+      assertThat(pass(run)).isEqualTo("none yes");
+    } else {
+      Outcomes.assertDoubtsAReply(run);
+    }
   }
 
   @ParameterizedTest
@@ -412,9 +421,8 @@ class TimedOutWaitsTest {
     assertThat(mail.requests()).hasSize(3);
   }
 
-  /** The price of the rule: nothing shows that the later tuples are for the later polls. */
   @Test
-  void aLoopThatLosesATupleFromBeforeItsTimeoutIsPaused() {
+  void aLoopThatLosesATupleFromBeforeItsTimeoutKeepsTheLaterOnes() {
     reply("a");
     var run = afterTimeouts("collects", 1);
     List.of("b", "c", "d").forEach(this::reply);
@@ -422,7 +430,6 @@ class TimedOutWaitsTest {
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    waiveALateTuple(run);
     assertThat(run.result(String.class).split(" ")).containsExactlyInAnyOrder("b", "c", "d");
   }
 
@@ -439,7 +446,7 @@ class TimedOutWaitsTest {
   private void waiveALateTuple(Run run) {
     assertThat(run.status().getPaused().getReason()).isEqualTo("conflict");
     run.resume();
-    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    Outcomes.assertDoubtsAReply(run);
     run.waive();
   }
 

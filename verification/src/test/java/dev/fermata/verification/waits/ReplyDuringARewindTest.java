@@ -3,6 +3,7 @@ package dev.fermata.verification.waits;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -43,7 +44,7 @@ class ReplyDuringARewindTest {
   void anAddedWaitPausesTheWorkflow() {
     var run = replied("waitsMoreAtTheNewPrice", new Asking(false));
 
-    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
   }
 
   @ParameterizedTest
@@ -58,7 +59,7 @@ class ReplyDuringARewindTest {
     cluster.stub(Survey.LOOKUP, Text.class).answer(it -> it);
     var run = replied(type, new Asking(withDeeds));
 
-    assertThat(run.paused().getDetail()).contains("came after a wait had timed out");
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
     run.waive();
     cluster.skip(ofMinutes(11));
     assertThat(run.result(String.class)).isEqualTo("yes none");
@@ -103,8 +104,10 @@ class ReplyDuringARewindTest {
   }
 
   @Test
-  void aLoopThatRunsOutOfTimeStillGetsItsTuple() {
+  void aLoopThatRunsOutOfTimeGetsItsTupleByAWaiver() {
     var run = replied("polls", new Polling(20, true, false));
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
+    run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("yes");
   }

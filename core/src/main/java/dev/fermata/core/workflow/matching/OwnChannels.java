@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** One workflow's tuples: those on its private channels, those it has staged, and its claims. */
@@ -112,18 +111,6 @@ public final class OwnChannels {
   /** How many committed copies it has taken from this channel, and not put back. */
   public long takenFrom(ChannelId channel) {
     return staging.net.removedOf(Patterns.any(channel));
-  }
-
-  /** Visits the tuples that match and are {@link #taken}, once a wait for them has timed out. */
-  public void forEachTaken(Pattern pattern, ObjLongConsumer<ByteString> action) {
-    var matches = Patterns.matcher(pattern);
-    expiredWaits.taken.net.forEachIn(
-        pattern.getChannel(),
-        (tuple, change) -> {
-          if (matches.test(tuple)) {
-            action.accept(tuple, -change);
-          }
-        });
   }
 
   public List<Delta> stagedPuts(ChannelId channel) {

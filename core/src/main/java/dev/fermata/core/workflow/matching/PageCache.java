@@ -269,7 +269,7 @@ public final class PageCache {
       throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
-    if (found.total() >= enough) {
+    if (found.total() >= enough || withheld.isAll) {
       return found;
     }
     for (var tuple : want.isSteerable() ? preferred.apply(pattern) : List.<ByteString>of()) {

@@ -11,6 +11,9 @@ import java.util.Map;
 public final class Withheld {
   public static final Withheld NOTHING = new Withheld((_, _, _) -> 0);
 
+  /** Passes over every committed copy, without fetching any. */
+  public static final Withheld ALL = new Withheld((_, _, committed) -> committed, true);
+
   public interface Rule {
     /** Returns how many of these committed copies to pass over. It may say more than there are. */
     long among(ChannelId channel, ByteString tuple, long committed);
@@ -19,12 +22,18 @@ public final class Withheld {
   private record Tuple(ChannelId channel, ByteString bytes) {}
 
   private final Rule rule;
+  final boolean isAll;
 
-  /** What the read has passed over. It stays empty in {@link #NOTHING}. */
+  /** What the read has passed over. It stays empty in the two constants. */
   private final Map<Tuple, Long> met = new LinkedHashMap<>(0);
 
   public Withheld(Rule rule) {
+    this(rule, false);
+  }
+
+  private Withheld(Rule rule, boolean isAll) {
     this.rule = rule;
+    this.isAll = isAll;
   }
 
   /** Returns a rule that also passes over what another does. The same copies may serve both. */
@@ -36,13 +45,13 @@ public final class Withheld {
 
   /** Whether the read may have failed although its tuples are there. */
   boolean hidAny() {
-    return !met.isEmpty();
+    return isAll || !met.isEmpty();
   }
 
   /** Returns how many of these committed copies the read passes over. */
   long among(ChannelId channel, ByteString tuple, long committed) {
     long withheld = committed <= 0 ? 0 : Math.min(committed, rule.among(channel, tuple, committed));
-    if (withheld > 0) {
+    if (withheld > 0 && !isAll) {
       met.put(new Tuple(channel, tuple), withheld);
     }
     return Math.max(0, withheld);

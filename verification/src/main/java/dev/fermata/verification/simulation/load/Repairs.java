@@ -173,21 +173,19 @@ final class Repairs {
   private boolean mayConflict(Submission order) {
     return switch (order.submission.type()) {
       case TYPE -> mayBeReworded;
-      case CorrespondenceModel.TYPE -> {
-        var habit = Json.parse(order.submission.input(), Correspondence.Habit.class);
-        yield habit.quotes() || habit.reminds();
-      }
+      case CorrespondenceModel.TYPE ->
+          Json.parse(order.submission.input(), Correspondence.Habit.class).quotes();
       case ImprovisationModel.TYPE ->
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;
     };
   }
 
-  /** A signal can be late only if there is more than one wait for it. */
+  /** Cues change the questions and the waits, so any signal may be a reply to an earlier run. */
   private static boolean mayDoubt(Submission order, Paused paused) {
-    return paused.getDetail().contains(Conflicts.LATE_TUPLE)
+    return paused.getDetail().contains(Conflicts.OVER_A_REPLY)
         && order.submission.type().equals(ImprovisationModel.TYPE)
-        && Json.parse(order.submission.input(), Improvisations.Score.class).waits() > 1;
+        && Json.parse(order.submission.input(), Improvisations.Score.class).waits() > 0;
   }
 
   /** A plain resume must only lead to the same conflict. */

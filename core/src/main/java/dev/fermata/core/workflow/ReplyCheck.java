@@ -1,0 +1,216 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.Line;
+import dev.fermata.core.workflow.matching.Want;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule of replies. Every input passes here before it takes effect, whoever has chosen it, and
+ * so gets its line in the {@link Transcript}.
+ *
+ * <p>A <em>reply</em> is a message, or a committed tuple that a wait takes if its pattern names the
+ * workflow or a rewind has undone a timeout on its channel. All other tuples are data.
+ *
+ * <p>Invariant: without a waiver, a reply reaches only a run that has repeated all calls, reports,
+ * timers and replies that came before it. An old reply goes to the wait that it had.
+ */
+final class ReplyCheck {
+  /**
+   * Why the run cannot go on.
+   *
+   * @param isOld whether an earlier run has had the reply
+   * @param waiter the branch whose input was refused, or null for a message
+   */
+  record Doubt(Line reply, boolean isOld, @Nullable Branch waiter) {}
+
+  private final Interpreter interpreter;
+  private final Transcript transcript;
+  private final OldLines old;
+  private final Inputs inputs;
+  private @Nullable Doubt doubt;
+
+  ReplyCheck(Interpreter interpreter) {
+    this.interpreter = interpreter;
+    transcript = interpreter.transcript();
+    old = transcript.old();
+    inputs = interpreter.inputs();
+  }
+
+  /** Null until an input has been refused. */
+  @Nullable Doubt doubt() {
+    return doubt;
+  }
+
+  /** Whether the branch may have its call's answer, or the firing of its timer. */
+  boolean admits(Branch branch, Intent call) {
+    var line = inputs.ofAnswer(branch, call);
+    transcript.answered(call);
+    if (interpreter.isReplaying()) {
+      return replay(line);
+    } else if (line.getKind() == Line.Kind.TIMER) {
+      return repeatOrDepart(old.find(it -> isAt(it, line, branch)), line, branch);
+    } else if (old.has(call.getCall())) {
+      return repeatOrDepart(old.find(it -> it.getCall().equals(call.getCall())), line, branch);
+    }
+    return add(line);
+  }
+
+  boolean admits(Answer message) {
+    var line = inputs.ofMessage(message);
+    if (interpreter.isReplaying()) {
+      return replay(line);
+    }
+    int index = old.find(it -> it.getCall().equals(line.getCall()) && inputs.repeats(it, null));
+    return repeatOrDepart(index, line, null);
+  }
+
+  /** Whether a match that does not wait is an old message's own wait, with no time left. */
+  boolean admitsAtOnce(Answer message, Branch branch, Wait.Matching match) {
+    var line = inputs.ofMessage(message, branch, match);
+    if (interpreter.isReplaying()) {
+      return replay(line);
+    }
+    int index =
+        old.find(
+            it ->
+                it.getCall().equals(message.getCall())
+                    && it.getLooks() == line.getLooks()
+                    && it.getOutputs() == line.getOutputs()
+                    && it.getListeners() == line.getListeners());
+    return index >= 0 && repeat(index, line);
+  }
+
+  /** Whether a match on the space may end with this finding. */
+  boolean admits(Branch branch, Wait.Matching match, Finding finding) {
+    if (!Inputs.listens(match)) {
+      return admitsALook(branch, match, finding);
+    }
+
+    var line = lineOf(branch, match, finding);
+    if (interpreter.isReplaying()) {
+      return replay(line);
+    }
+    int index = indexOfMatch(line, branch);
+    var earlier = index < 0 ? null : old.get(index);
+    if (earlier != null && Inputs.areAlike(earlier, line)) {
+      return repeat(index, line);
+    } else if (earlier != null && earlier.getTurnedFalse() && isSpare(earlier, line)) {
+      return repeat(index, line);
+    } else if (old.isReply(line)
+        || old.losesAReplyTo(line)
+        || (earlier != null && old.isBinding(earlier))) {
+      return depart(line, branch);
+    }
+    if (earlier != null) {
+      return repeat(index, line);
+    }
+    transcript.listen();
+    return add(line);
+  }
+
+  /**
+   * A match that does not wait needs no line, but must not take an old reply from its wait. It may
+   * be that wait itself, with no time left.
+   */
+  private boolean admitsALook(Branch branch, Wait.Matching match, Finding finding) {
+    inputs.looks++;
+    if (interpreter.isReplaying()) {
+      return !transcript.isNextEventStored() || replay(lineOf(branch, match, finding));
+    } else if (!old.hasReplies()) {
+      return true;
+    }
+
+    var line = lineOf(branch, match, finding);
+    return !old.losesAReplyTo(line)
+        || repeatOrDepart(
+            old.find(it -> isAt(it, line, branch) && Inputs.areAlike(it, line)), line, branch);
+  }
+
+  private boolean repeatOrDepart(int index, Line line, @Nullable Branch waiter) {
+    return index >= 0 ? repeat(index, line) : depart(line, waiter);
+  }
+
+  /** Admits an input that is not the next old one, unless a reply might go astray. */
+  private boolean depart(Line line, @Nullable Branch waiter) {
+    if (old.hasReplies()) {
+      doubt = new Doubt(old.firstReply(), true, waiter);
+      return false;
+    }
+    if (old.isReply(line) && transcript.isBehindFor(line)) {
+      doubt = new Doubt(line, false, waiter);
+      return false;
+    }
+    transcript.depart();
+    transcript.listen();
+    return add(line);
+  }
+
+  /**
+   * Whether the branch is at the wait of an old line. Before a reply, all else must be the same.
+   */
+  private boolean isAt(Line earlier, Line line, Branch branch) {
+    return earlier.getKind() == line.getKind()
+        && earlier.getWait() == line.getWait()
+        && branch.equals(inputs.waiterFor(earlier))
+        && (!old.isBinding(earlier) || !old.hasReplies() || inputs.repeats(earlier, branch));
+  }
+
+  /**
+   * Returns the index of a match's old line, or -1. Equal choices in a row are one question, so the
+   * one that has turned false may have what a later one had.
+   */
+  private int indexOfMatch(Line line, Branch branch) {
+    int own = old.find(it -> isAt(it, line, branch));
+    if (own >= 0 && old.get(own).getTurnedFalse() && old.get(own).getAlternative() > 0) {
+      for (int i = own; i < old.size() && isSameQuestion(old.get(i), old.get(own)); i++) {
+        if (Inputs.areAlike(old.get(i), line)
+            && line.getAlternative() < old.get(own).getAlternative()) {
+          return i;
+        }
+      }
+    }
+    return own;
+  }
+
+  private static boolean isSameQuestion(Line one, Line other) {
+    return one.getKind() == other.getKind()
+        && one.getWait() == other.getWait()
+        && one.getPath() == other.getPath()
+        && one.getOutputs() == other.getOutputs();
+  }
+
+  /** A copy that no wait has taken by the end goes to the last one that timed out. */
+  private boolean isSpare(Line timeout, Line line) {
+    return timeout.getAlternative() == 0
+        && line.getPicksList().stream()
+            .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
+  }
+
+  private Line lineOf(Branch branch, Wait.Matching match, Finding finding) {
+    if (transcript.lacksATimeout()) {
+      match.wants().stream().map(Want::channel).forEach(transcript::recallTimeoutsOn);
+    }
+    var line = inputs.ofMatch(branch, match, finding);
+    return line.getPicksCount() == 0 && (match.hasExpired() || transcript.followsATimer())
+        ? line.toBuilder().addAllMissed(Inputs.channelsOf(match)).build()
+        : line;
+  }
+
+  private boolean repeat(int index, Line line) {
+    transcript.repeat(index, line);
+    return true;
+  }
+
+  private boolean replay(Line line) {
+    transcript.replay(line);
+    return true;
+  }
+
+  private boolean add(Line line) {
+    transcript.add(line);
+    return true;
+  }
+}

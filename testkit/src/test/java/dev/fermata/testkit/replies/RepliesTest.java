@@ -1,0 +1,267 @@
+package dev.fermata.testkit.replies;
+
+import static dev.fermata.testkit.replies.Orders.OFFERS;
+import static dev.fermata.testkit.replies.Orders.PRICES;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.replies.Orders.Text;
+import dev.fermata.testkit.rewinds.Outcomes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rewind never changes what the outside has said. */
+@ParameterizedClass(name = "with checkpoints: {0}")
+@ValueSource(booleans = {false, true})
+class RepliesTest {
+  private final TestCluster cluster;
+  private final Stub<Text, Text> mail;
+  private final Stub<Text, Text> desk;
+  private Run run;
+  private String how = "";
+  private Text price = new Text("");
+
+  RepliesTest(boolean checkpoints) {
+    cluster =
+        checkpoints ? TestCluster.resumingAtEveryWait(Orders.class) : TestCluster.of(Orders.class);
+    mail = cluster.stub(Orders.MAIL, Text.class).answer(it -> it);
+    desk = cluster.stub(Orders.HOLD, Text.class);
+    cluster.stub(Orders.LOOK_UP, Orders.Search.class).answer(_ -> new Text("quote"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"waits", "polls"})
+  void equalRepliesKeepTheirPlaces(String how) {
+    start("asksThrice", how, "cheap", 0);
+    for (var text : List.of("yes", "no", "yes")) {
+      reply(text);
+      cluster.skip(ofMinutes(11));
+    }
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("yes no yes");
+  }
+
+  @Test
+  void aMessageThatHasWonAChoiceWinsItAgain() {
+    start("buysUnlessWithdrawn", "message", "cheap", 1);
+    reply("stop");
+    cluster.put(OFFERS.at(run.id()), new Text("tea"));
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("withdrawn");
+  }
+
+  @Test
+  void aMessageThatCameDuringAPauseBeatsALaterTuple() {
+    start("choosesBesideAConflict", "message", "cheap", 1);
+    changeThePrice("dear");
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    reply("stop");
+    cluster.put(OFFERS.at(run.id()), new Text("tea"));
+    run.waive();
+
+    assertThat(run.result(String.class)).isEqualTo("withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple"})
+  void aNewQuestionDoesNotGetAnOldReply(String how) {
+    start("insuresIfDear", how, "cheap", 1);
+    reply("yes");
+    finishAt("dear");
+
+    assertPausedInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple"})
+  void aReplyIsNotKeptFromItsWaitUntilThatTimesOut(String how) {
+    start("insuresIfDear", how, "dear", 11);
+    reply("yes");
+    finishAt("cheap");
+
+    assertPausedInTime();
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("unasked yes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple"})
+  void aWaitThatOneRunHasLeftOutTimesOutAgain(String how) {
+    start("insuresIfDear", how, "dear", 11);
+    reply("yes");
+    finishAt("cheap");
+    assertPausedInTime();
+    changeThePrice("dear");
+    run.resume();
+
+    assertThat(run.result(String.class)).isEqualTo("none yes");
+  }
+
+  @Test
+  void aMessageStaysBehindADeadlineInAnotherBranch() {
+    start("awaitsAPayment", "message", "cheap", 11);
+    reply("paid");
+    finishAt("dear");
+
+    assertThat(run.labels().get("phase")).as("while it catches up").containsExactly("overdue");
+    assertThat(run.result(String.class)).isEqualTo("overdue");
+  }
+
+  @Test
+  void aLabelTellsEqualCallsApart() {
+    start("asksApproversAlike", "tuple", "cheap", 11);
+    reply("yes");
+    finishAt("dear");
+
+    assertPausedInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple", "aborts"})
+  void nothingTellsOfATimeoutThatOnlyFewerPollsHaveMade(String how) {
+    start("pollsLongerIfDear", how, "dear", 35);
+    reply("yes");
+    finishAt("cheap");
+
+    assertPausedInTime();
+  }
+
+  @Test
+  void aSleepStartsAfreshIfAnEmptiedChannelLedToIt() {
+    start("coolsOffAfterAJob", "", "cheap", 11);
+    finishAt("dear");
+    cluster.skip(ofMinutes(8));
+
+    assertThat(run.isRunning()).isTrue();
+    assertThat(run.result(String.class)).isEqualTo("dear");
+  }
+
+  @Test
+  void aWaitListensAgainIfNobodyHasLearnedOfItsTimeout() {
+    start("shipsUnlessCancelled", "message", "cheap", 5);
+    changeThePrice("dear");
+    cluster.skip(ofMinutes(8));
+    assertThat(run.status().getRewinds()).isOne();
+    reply("cancel");
+
+    assertThat(run.result(String.class)).isEqualTo("cancel");
+    assertThat(mail.requests()).isEmpty();
+  }
+
+  @Test
+  void aChangedGetHasAskedNobody() {
+    start("getsAQuoteFirst", "get", "cheap", 1);
+    reply("yes");
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
+  void anyOtherChangedQuestionMayHaveAskedForALaterReply() {
+    start("getsAQuoteFirst", "post", "cheap", 1);
+    changeThePrice("dear");
+    reply("yes");
+
+    assertPausedInTime();
+  }
+
+  @Test
+  void aRunThatEndedWithoutListeningHasAskedNobody() {
+    start("needsAnApprovalIfDear", "message", "cheap", 1);
+    finishAt("dear");
+    reply("yes");
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple"})
+  void aTimelyReplyStaysTimelyOnceItsDeadlineHasPassed(String how) {
+    start("hasAFirmDeadline", how, "cheap", 1);
+    reply("yes");
+    cluster.skip(ofMinutes(20));
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
+  void aRunMayAbortBeforeItGetsToItsReply() {
+    cluster.put(OFFERS.at(""), new Text("tea"));
+    start("takesTheLastOffer", "message", "cheap", 1);
+    reply("yes");
+    cluster.take(OFFERS.at(""), new Text("tea"), 1);
+    desk.next().answer(price);
+
+    assertThat(run.abortReason()).isEqualTo("sold-out");
+  }
+
+  @Test
+  void equalChoicesInARowTakeTheirTuplesInAnyOrder() {
+    start("collectsInAnyOrder", "tuple", "cheap", 1);
+    cluster.put(OFFERS.at(run.id()), new Text("tea"));
+    cluster.skip(ofMinutes(1));
+    reply("yes");
+
+    assertThat(run.result(String.class)).isEqualTo("both");
+  }
+
+  @Test
+  void theKitShowsAPauseThatWouldNeedARival() {
+    var _ = cluster.changingEachMatch(Orders.REPLIES);
+    start("getsAQuoteFirst", "post", "cheap", 1);
+    reply("yes");
+    desk.next().answer(price);
+
+    assertThatThrownBy(() -> run.result(String.class))
+        .hasMessageContaining("which wait that reply");
+  }
+
+  private void start(String type, String how, String firstPrice, int minutes) {
+    this.how = how;
+    price = new Text(firstPrice);
+    cluster.put(PRICES, price);
+    run = cluster.start(type, new Text(how));
+    cluster.skip(ofMinutes(minutes));
+  }
+
+  private void reply(String text) {
+    if (how.equals("message")) {
+      run.send(Orders.BUYER, "1", new Text(text));
+    } else {
+      cluster.put(Orders.REPLIES.at(run.id()), new Text(text));
+    }
+  }
+
+  private void changeThePrice(String next) {
+    cluster.skip(ofMinutes(1));
+    cluster.put(PRICES, new Text(next));
+    cluster.take(PRICES, price, 1);
+    price = new Text(next);
+  }
+
+  /** Lets the order get to its commit, which finds another price. */
+  private void finishAt(String nextPrice) {
+    var held = desk.next();
+    changeThePrice(nextPrice);
+    held.answer(price);
+    cluster.skip(ofMinutes(1));
+  }
+
+  private void assertPausedInTime() {
+    Outcomes.assertDoubtsAReply(run);
+    run.resume();
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(mail.requests()).doesNotContain(new Text("you never replied"));
+  }
+}
