@@ -50,7 +50,7 @@ One run, with three nodes, the application, PostgreSQL and the clients all on th
 | 1,000 | 1 | 37 | 5.4 | 26.3 |
 
 A crowd on one row gets 503s, and the row then idles during their backoff. A larger one would outlast the 30 s of a vote.
-That is left: even at 68 a second, one row serves only 2,000 in that time, and a pause loses nothing. These were weighed on paper:
+That was left at first, since even at 68 a second one row serves only 2,000 in that time. It was [fixed later](bugs/1060-crowd-on-one-row-is-paused.md). These were weighed on paper:
 
 | Option | Why not |
 | --- | --- |

@@ -176,8 +176,9 @@ public record Operation<Q extends Record, A extends Record>(
    * that: {@code confirm} if the workflow commits with this call, and {@code release} in every
    * other case. The call is {@link #keyed}, and no rewind owes it.
    *
-   * <p>Both are a POST of {@code {"request": …, "answer": …}} with the call's {@code Fermata-Call}.
-   * A release can overtake the call, and the service must then refuse that.
+   * <p>Both are a POST of {@code {"request": …, "answer": …}} with the call's {@code Fermata-Call}
+   * and its own headers. If it had values in its path or query, the body has those as {@code
+   * target}. A release can overtake the call, and the service must then refuse that.
    */
   public <R extends Q> Operation<R, A> prepares(String confirm, String release) {
     if (confirm.equals(release) || confirm.equals(name) || release.equals(name)) {

@@ -1,12 +1,19 @@
 package dev.fermata.core.service;
 
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.PrepareFacts;
+import java.time.Duration;
 
 /**
  * What workers and homes must agree on about prepares: the calls that a confirm or a release ends.
  */
 public final class Prepares {
+  /** For a vote whose operation has no timeout. */
+  public static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int CONFLICT = 409;
+
   private Prepares() {}
 
   public static PrepareFacts factsOf(Intent prepare) {
@@ -14,6 +21,19 @@ public final class Prepares {
         .setGroup(prepare.getService() + " " + prepare.getOperation())
         .setAtCommit(prepare.getPrepares().getAtCommit())
         .build();
+  }
+
+  /** Whether the service says that this step only has to wait for others, which is no failure. */
+  public static boolean isBusy(Intent call, Answer report) {
+    return (call.hasPrepares() || call.getWaitsApart())
+        && report.getHeadersList().stream().anyMatch(it -> it.getName().equals("fermata-busy"));
+  }
+
+  /**
+   * Whether a refused ending is sent again. Only a 409 says that the service has decided otherwise.
+   */
+  public static boolean outlastsRefusal(Intent call, Answer refusal) {
+    return call.getWaitsApart() && refusal.getStatus() != CONFLICT;
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Participation;
 import dev.fermata.core.schema.RetryPolicy;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.HttpRequests;
@@ -98,9 +99,9 @@ final class CallBuilder {
           "atCommit needs an operation that prepares. Add prepares() to %s/%s."
               .formatted(operation.service(), operation.name()));
     }
-    var vote =
-        begin(operation.timeout().isZero() ? operation.within(Vote.TIMEOUT) : operation, request);
-    return vote.setPrepares(vote.getPrepares().toBuilder().setAtCommit(true));
+    boolean patient = operation.timeout().isZero();
+    var vote = begin(patient ? operation.within(Prepares.VOTE_TIMEOUT) : operation, request);
+    return vote.setPrepares(vote.getPrepares().toBuilder().setAtCommit(true).setPatient(patient));
   }
 
   Intent finish(ByteString key) {

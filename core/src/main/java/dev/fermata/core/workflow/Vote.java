@@ -6,7 +6,6 @@ import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Namespace;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * names sort before it, and nothing at any shard. So no waits between services form a cycle.
  */
 final class Vote {
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
-
   private static final String VETOED = "vetoed";
   private static final String NO_VOTE = "no-vote";
 

@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
@@ -19,6 +20,14 @@ final class Cards {
   record Hold(String id) {}
 
   record Order(String id, String how) {}
+
+  record Routed(
+      String card,
+      @Http.Query String region,
+      @Http.Header("X-Merchant") String merchant,
+      @Http.Header("X-Idempotency-Key") String key,
+      @Http.Header("Content-Type") String type,
+      long cents) {}
 
   static final Channel<Charge> PRICE = Channels.named("price", Charge.class).at("cello");
   static final Channel<Charge> SALES = Channels.named("sales", Charge.class).at("cello");
@@ -107,6 +116,29 @@ final class Cards {
   public static void debit(Flow flow, Order order) {
     flow.atCommit(HOLD, order);
     flow.put(SALES, new Charge(1));
+  }
+
+  @Workflow
+  public static void debitAndPost(Flow flow, Order order) {
+    flow.atCommit(HOLD, order);
+    flow.atCommit(POST, new Charge(1));
+  }
+
+  @Workflow
+  public static void hurry(Flow flow, Order order) {
+    flow.atCommit(HOLD.within(Duration.ofSeconds(30)), order);
+  }
+
+  @Workflow
+  public static void payBack(Flow flow, Order order) {
+    flow.callAfterCommit(Operation.of("bank", "refund", Yes.class), order);
+  }
+
+  @Workflow
+  public static void route(Flow flow, Order order) {
+    flow.call(
+        Operation.of("bank", "cards/{card}/holds", Yes.class).prepares("capture", "void"),
+        new Routed("c 1", "eu", "north", order.id(), "application/x-www-form-urlencoded", 5));
   }
 
   @Workflow

@@ -7,6 +7,8 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ResolveCalls;
@@ -14,6 +16,9 @@ import dev.fermata.core.schema.Status;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How confirms and releases reach their service. */
 class PrepareEndingsTest {
@@ -37,6 +42,68 @@ class PrepareEndingsTest {
         .containsOnly(
             "{\"request\":{\"how\":\"\",\"id\":\"%s\"},\"answer\":{\"ref\":\"paid\"}}"
                 .formatted(large));
+  }
+
+  @Test
+  void anEndingSaysWhatItsPreparesPathAndHeadersSaid() {
+    bank.start("w", "route", "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+
+    var confirm = posts().get(1);
+    assertThat(confirm.target()).isEqualTo("capture");
+    assertThat(confirm.http().getHeadersList())
+        .extracting(it -> it.getName() + ": " + it.getValue())
+        .containsExactly("x-merchant: north");
+    assertThat(confirm.body().toStringUtf8())
+        .isEqualTo(
+            """
+            {"request":"cents=5","answer":{"ref":"paid"},"target":"cards/c%201/holds?region=eu"}""");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"efbbbf7b7d, {}", "5b22e9225d, [\"\uFFFD\"]"})
+  void anEndingIsValidJsonWhateverItsYesWas(String yesInHex, String passedOn) {
+    bank.cluster.service = _ -> new CallTransport.Responded(200, ByteString.fromHex(yesInHex));
+    bank.start("w", "debit", "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+
+    var body = posts().get(1).body();
+    assertThat(body.isValidUtf8()).isTrue();
+    assertThat(body.toStringUtf8()).endsWith("\"answer\":" + passedOn + "}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {302, 401, 404, 413})
+  void aRefusedEndingShowsAsFailedAndIsSentUntilItIsAccepted(int status) {
+    bank.respond(200, status);
+    bank.start("w", "debit", "o1", "");
+    bank.cluster.pass(ofMinutes(1));
+    bank.cluster.<Integer>done(then -> bank.cluster.lane().admin().reshard(4, then));
+    bank.cluster.failOver();
+    bank.cluster.pass(ofMinutes(9));
+    assertThat(bank.cluster.status("w").getAfterCommit().getFailed()).isEqualTo(1);
+    assertThat(bank.cluster.undelivered()).hasSize(1);
+    assertThat(posts()).hasSizeBetween(50, 150);
+
+    bank.respond(200);
+    bank.cluster.pass(ofSeconds(15));
+
+    assertThat(bank.cluster.status("w").hasAfterCommit()).isFalse();
+    assertThat(bank.cluster.undelivered()).isEmpty();
+  }
+
+  @Test
+  void aRefusedEndingThatIsDiscardedIsSentNoMore() {
+    bank.respond(200, 404);
+    bank.start("w", "debit", "o1", "");
+    bank.cluster.pass(ofMinutes(1));
+    var discard = ResolveCalls.newBuilder().setWorkflow("w").setDiscard(true).build();
+    bank.cluster.<Status>done(
+        then -> bank.cluster.lane().clientService().resolveCalls(discard, then));
+    int sent = posts().size();
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(posts()).hasSize(sent);
   }
 
   @Test

@@ -125,6 +125,10 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return services.values().stream().anyMatch(ServiceCalls::hasQueued);
   }
 
+  boolean isLive(String service) {
+    return service(service).isLive();
+  }
+
   List<ServiceCensus> census() {
     return services.values().stream().map(ServiceCalls::census).toList();
   }
@@ -188,11 +192,6 @@ final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     var service = service(name);
     service.removed(call);
     dispatchSoon(service);
-  }
-
-  @Override
-  public void askedToVote(String name) {
-    service(name).votes = true;
   }
 
   @Override

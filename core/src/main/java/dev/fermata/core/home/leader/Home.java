@@ -114,7 +114,7 @@ public final class Home {
       case PAUSE -> fenced(command.getPause().getWorkflow(), command, w -> pause(w, command));
       case RESUME -> fenced(command.getResume(), command, w -> resume(w, command));
       case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
-      case EXPIRE -> change(command.getExpire(), this::expire);
+      case EXPIRE -> change(command.getExpire(), w -> expire(w, command));
       case CHILDREN_STARTED -> change(command.getChildrenStarted(), Home::childrenStarted);
       case RESOLVE_CALLS ->
           fenced(
@@ -438,7 +438,10 @@ public final class Home {
         && Labels.haveAll(status.getReport().getLabelsList(), command.getIfLabelledList());
   }
 
-  private HomeResponse expire(WorkflowState workflow) {
+  private HomeResponse expire(WorkflowState workflow, HomeCommand command) {
+    if (command.getVoterIsLive()) {
+      workflow.calls().renewVoteTimeout(time);
+    }
     workflow.expire(time);
     return NOTHING;
   }

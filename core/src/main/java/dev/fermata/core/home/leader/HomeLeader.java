@@ -100,9 +100,19 @@ public final class HomeLeader implements Home.Listener {
             this::watchAgain);
     backlogLimit = new BacklogLimit(scheduler, router);
     slices = new Slices(loop, lane, shard);
+    var callQueue = home.workflows.callQueue();
+    dispatcher =
+        new CallDispatcher(
+            shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
     timers =
         new TimerQueue(
-            home.workflows, homeLog, loop, slices, lane::answerDelayMillis, this::changed);
+            home.workflows,
+            homeLog,
+            loop,
+            slices,
+            lane::answerDelayMillis,
+            this::changed,
+            dispatcher::isLive);
     watches =
         new Watches(
             shard,
@@ -118,10 +128,6 @@ public final class HomeLeader implements Home.Listener {
 
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, replyCheck);
     messageIntake = new MessageIntake(home.workflows, homeLog, answerIntake, monitor);
-    var callQueue = home.workflows.callQueue();
-    dispatcher =
-        new CallDispatcher(
-            shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
     startGuard = new StartGuard(home.workflows, new Starters(router, triggerRuns), homeLog, loop);
     tasks =
         List.of(

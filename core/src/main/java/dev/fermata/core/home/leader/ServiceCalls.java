@@ -13,6 +13,7 @@ import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayDeque;
@@ -36,7 +37,8 @@ final class ServiceCalls {
 
   /**
    * The limit on detached calls in flight. It keeps a backlog from flooding a service that has just
-   * recovered, and from using up the service's limit.
+   * recovered, and from using up the service's limit. Endings have as much again to themselves,
+   * since the other calls may be waiting for the locks that they free.
    */
   private static final int MAX_DETACHED_IN_FLIGHT = 256;
 
@@ -56,7 +58,13 @@ final class ServiceCalls {
    * starves another.
    */
   private static final List<Section> ROUND_ROBIN =
-      List.of(Section.EARLY_RETRY, Section.RETRY, Section.DETACHED_NEW, Section.DETACHED_RETRY);
+      List.of(
+          Section.EARLY_RETRY,
+          Section.RETRY,
+          Section.DETACHED_NEW,
+          Section.DETACHED_RETRY,
+          Section.ENDING_RETRY,
+          Section.ENDING_REFUSED);
 
   private record Offer(Section section, long madeAt) {}
 
@@ -95,9 +103,6 @@ final class ServiceCalls {
    */
   private final List<Section> turns = new ArrayList<>(ROUND_ROBIN);
 
-  /** Its votes may wait for locks that only its confirms and releases free, so those go first. */
-  boolean votes;
-
   /**
    * The votes that have said yes, and when. Each keeps its place in the limit for its ending, or
    * votes that wait for its locks could take every place.
@@ -108,6 +113,10 @@ final class ServiceCalls {
   private int placesOfEndings;
 
   private long usedAt;
+
+  /** A new leader gives the service the benefit of the doubt. */
+  private long respondedAt;
+
   private boolean warnedOfAddress;
   private long loggingSecond;
   private int logLines;
@@ -130,6 +139,7 @@ final class ServiceCalls {
     permits = new Permits(name, shard, router, loop, dispatch);
     health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
+    respondedAt = loop.millis();
     usedAt = loop.millis();
   }
 
@@ -147,8 +157,12 @@ final class ServiceCalls {
     return count(Section.SENDING) + count(Section.DETACHED_SENDING);
   }
 
+  private long freePlaces() {
+    return limit() - inFlight() - admitted - offers.size() - keptPlaces.size();
+  }
+
   private long room() {
-    long room = limit() - inFlight() - admitted - offers.size() - keptPlaces.size();
+    long room = freePlaces();
     if (lastRequestBytes < MIN_CHARGED_BYTES) {
       return charged.isEmpty() || memory.room() > 0 ? room : Math.min(room, 0);
     }
@@ -179,7 +193,15 @@ final class ServiceCalls {
         || count(Section.EARLY_RETRY) > 0
         || count(Section.RETRY) > 0
         || count(Section.DETACHED_NEW) > 0
-        || count(Section.DETACHED_RETRY) > 0;
+        || count(Section.DETACHED_RETRY) > 0
+        || count(Section.ENDING_NEW) > 0
+        || count(Section.ENDING_RETRY) > 0
+        || count(Section.ENDING_REFUSED) > 0;
+  }
+
+  /** Whether a vote that waits for its turn has reason to wait on. */
+  boolean isLive() {
+    return loop.millis() - respondedAt < Prepares.VOTE_TIMEOUT.toMillis();
   }
 
   /**
@@ -194,19 +216,17 @@ final class ServiceCalls {
     if (permits.areNeeded()) {
       return false;
     } else if (health.isDown()) {
-      return room() > 0 && health.admitsProbe(append.getNonce(), loop.millis());
+      return roomBesideEndings() > 0 && health.admitsProbe(append.getNonce(), loop.millis());
     }
     long unoffered = count(Section.HELD) - offered(Section.HELD);
-    if (votes) {
-      unoffered += dueIn(Section.DETACHED_RETRY) + dueIn(Section.DETACHED_NEW);
-    }
-    return room() > Math.min(unoffered, MAX_OFFERS);
+    unoffered += dueIn(Section.ENDING_NEW) + dueIn(Section.ENDING_RETRY);
+    return roomBesideEndings() > Math.min(unoffered, MAX_OFFERS);
   }
 
   /** Adds the calls that may go now to the wakes of their workflows. */
   void dispatch(Map<String, Wake.Builder> wakes) {
     if (placesOfEndings > 0) {
-      permits.reuse(placesOfEndings, () -> offer(Section.DETACHED_NEW, wakes));
+      permits.reuse(placesOfEndings, () -> offer(Section.ENDING_NEW, wakes));
       placesOfEndings = 0;
     }
     while (!releases.isEmpty() && permits.left() > 0) {
@@ -241,7 +261,7 @@ final class ServiceCalls {
   }
 
   void succeeded() {
-    noteRecovery();
+    noteResponse();
     health.succeeded();
     usedAt = loop.millis();
   }
@@ -258,7 +278,7 @@ final class ServiceCalls {
       health.failed(
           loop.millis(), awaited && call.getStage() == Stage.WAITING, call.getFailedAttempts());
     } else {
-      noteRecovery();
+      noteResponse();
       health.refused();
     }
     logFailure(call);
@@ -279,13 +299,16 @@ final class ServiceCalls {
         .setPending(
             count(Section.DETACHED_NEW)
                 + count(Section.DETACHED_RETRY)
+                + count(Section.ENDING_NEW)
+                + count(Section.ENDING_RETRY)
                 + count(Section.DETACHED_SENDING))
         .setFailed(count(Section.DETACHED_FAILED))
         .setBackingOff(health.isDown())
         .build();
   }
 
-  private void noteRecovery() {
+  private void noteResponse() {
+    respondedAt = loop.millis();
     if (health.isDown()) {
       LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, name);
     }
@@ -328,7 +351,7 @@ final class ServiceCalls {
     if (offers.values().stream().anyMatch(offer -> offer.madeAt < lateIfBefore)) {
       return 0;
     }
-    long due = dueIn(Section.HELD);
+    long due = dueIn(Section.HELD) + dueIn(Section.ENDING_NEW);
     for (var section : ROUND_ROBIN) {
       due += dueIn(section);
     }
@@ -347,6 +370,7 @@ final class ServiceCalls {
   private boolean isUrgent(Section section) {
     return section == Section.HELD
         || section == Section.EARLY_RETRY
+        || section == Section.ENDING_NEW
         || (section == Section.DETACHED_NEW && isTheSpace());
   }
 
@@ -372,9 +396,9 @@ final class ServiceCalls {
   }
 
   private void offer(Map<String, Wake.Builder> wakes) {
-    if (votes) {
-      offer(Section.DETACHED_RETRY, wakes);
-      offer(Section.DETACHED_NEW, wakes);
+    offer(Section.ENDING_NEW, wakes);
+    if (count(Section.HELD) > 0) {
+      offer(Section.ENDING_RETRY, wakes); // Held calls would leave it no room.
     }
     offer(Section.HELD, wakes);
     for (var section : List.copyOf(turns)) {
@@ -448,12 +472,28 @@ final class ServiceCalls {
   }
 
   private long roomIn(Section section) {
-    long room = Math.min(room(), MAX_OFFERS - offers.size());
-    if (section != Section.DETACHED_NEW && section != Section.DETACHED_RETRY) {
-      return room;
-    }
-    long sending = count(Section.DETACHED_SENDING) + offers.size();
-    return Math.min(room, MAX_DETACHED_IN_FLIGHT - sending);
+    long room =
+        switch (section) {
+          case DETACHED_NEW, DETACHED_RETRY -> Math.min(roomBesideEndings(), detachedRoom());
+          case ENDING_NEW, ENDING_RETRY, ENDING_REFUSED ->
+              Math.min(room(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
+          case HELD, EARLY_RETRY, RETRY, SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED ->
+              roomBesideEndings();
+        };
+    return Math.min(room, MAX_OFFERS - offers.size());
+  }
+
+  /**
+   * Leaves the last place to an ending that is still to come, since the calls in all others may be
+   * waiting for its locks. But one that keeps failing must not have a home's only place for good.
+   */
+  private long roomBesideEndings() {
+    boolean isOwed = count(Section.VOTED) > 0 || (count(Section.ENDING_RETRY) > 0 && limit() > 1);
+    return isOwed && keptPlaces.isEmpty() ? Math.min(room(), freePlaces() - 1) : room();
+  }
+
+  private long detachedRoom() {
+    return MAX_DETACHED_IN_FLIGHT - count(Section.DETACHED_SENDING) - offers.size();
   }
 
   /**

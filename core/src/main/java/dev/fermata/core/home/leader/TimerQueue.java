@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ final class TimerQueue implements LeaderTask {
   private final Slices slices;
   private final LongSupplier answerDelayMillis;
   private final Consumer<WorkflowState> activate;
+
+  /** Whether a service has responded lately. */
+  private final Predicate<String> isLive;
+
   private final Map<String, Due> byWorkflow = new HashMap<>();
 
   /** Only the timers before {@link #orderedUntil}. Most are cleared long before they are due. */
@@ -65,7 +70,9 @@ final class TimerQueue implements LeaderTask {
       Loop loop,
       Slices slices,
       LongSupplier answerDelayMillis,
-      Consumer<WorkflowState> activate) {
+      Consumer<WorkflowState> activate,
+      Predicate<String> isLive) {
+    this.isLive = isLive;
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.loop = loop;
@@ -199,9 +206,11 @@ final class TimerQueue implements LeaderTask {
       long deadline = workflow == null ? 0 : workflow.calls().deadline();
       if (workflow != null && deadline > now) {
         onChange(workflow);
-      } else if (deadline != 0) {
+      } else if (workflow != null && deadline != 0) {
         expiring++;
-        homeLog.propose(HomeCommand.newBuilder().setExpire(id).build(), _ -> onExpired());
+        var voter = workflow.calls().awaitedVoter();
+        var command = HomeCommand.newBuilder().setVoterIsLive(voter != null && isLive.test(voter));
+        homeLog.propose(command.setExpire(id).build(), _ -> onExpired());
       }
     }
     timerAt = Long.MAX_VALUE;

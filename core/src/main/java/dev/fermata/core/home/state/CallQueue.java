@@ -47,7 +47,18 @@ public final class CallQueue {
     DETACHED_SENDING,
     DETACHED_NEW,
     /** Like {@link #RETRY}, for a call that has failed only a few times. */
-    EARLY_RETRY
+    EARLY_RETRY,
+    /** A confirm or a release. Other calls may be waiting for the locks that it frees. */
+    ENDING_NEW,
+    ENDING_RETRY,
+    /** An ending that is also in {@link #DETACHED_FAILED}, and is sent again all the same. */
+    ENDING_REFUSED,
+    /** A vote that has said yes, and has no ending yet. These too are only counted. */
+    VOTED;
+
+    private boolean isIndexed() {
+      return this != SENDING && this != VOTED;
+    }
   }
 
   /** One entry of the index. Its key contains no secret, so it can serve as a client's cursor. */
@@ -70,10 +81,10 @@ public final class CallQueue {
 
     default void removed(String service, ByteString call) {}
 
-    /** Follows {@link #sending} for a prepare of {@code atCommit}. */
-    default void askedToVote(String service) {}
-
-    /** Such a prepare has got a yes. {@link #prepareEnded} follows once its commit is decided. */
+    /**
+     * A prepare of {@code atCommit} has got a yes. {@link #prepareEnded} follows once its commit is
+     * decided.
+     */
     default void votedYes(String service, ByteString prepare) {}
 
     /** A confirm or a release is recorded for an outside service. */
@@ -170,7 +181,7 @@ public final class CallQueue {
 
   void add(Section section, String service, long due, String workflow, Delivery delivery) {
     change(service, section, 1);
-    if (section != Section.SENDING) {
+    if (section.isIndexed()) {
       var call = delivery.queued();
       store.put(key(section, service, due, workflow, call.getCall()), call.toByteArray());
     }
@@ -179,7 +190,7 @@ public final class CallQueue {
 
   void remove(Section section, String service, long due, String workflow, ByteString call) {
     change(service, section, -1);
-    if (section != Section.SENDING) {
+    if (section.isIndexed()) {
       store.delete(key(section, service, due, workflow, call));
     }
     listener.removed(service, call);
@@ -192,8 +203,11 @@ public final class CallQueue {
         counts.remove(service);
         store.delete(COUNTS.and(service).bytes());
       } else {
-        // Format 3 has no early retries, and so no count of them.
-        int length = count(service, Section.EARLY_RETRY) == 0 ? SECTIONS - 1 : SECTIONS;
+        // Earlier formats lack the later sections, and so their counts.
+        int length = SECTIONS;
+        while (length > Section.EARLY_RETRY.ordinal() && current[length - 1] == 0) {
+          length--;
+        }
         var bytes = ByteBuffer.allocate(length * Long.BYTES);
         bytes.asLongBuffer().put(current, 0, length);
         store.put(COUNTS.and(service).bytes(), bytes.array());

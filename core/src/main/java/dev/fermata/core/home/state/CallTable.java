@@ -421,6 +421,16 @@ public final class CallTable {
     }
   }
 
+  /** The service for whose vote the workflow waits in line, or null. */
+  public @Nullable String awaitedVoter() {
+    return participants.awaitedVoter();
+  }
+
+  /** Lets the workflow go on waiting for that service. */
+  public void renewVoteTimeout(long time) {
+    participants.renewTimeout(time);
+  }
+
   /** Releases what was prepared for a commit, so that nothing stays locked during a pause. */
   public void releaseVotes(long time) {
     Stream.concat(open.stream(), answers.all().stream())

@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.workflow.MigrationCheck;
 import java.util.function.Supplier;
@@ -252,7 +253,7 @@ final class Delivery {
   }
 
   boolean isWaitingAs(QueuedCall queued) {
-    return stage == Stage.WAITING && generation == queued.getGeneration();
+    return (stage == Stage.WAITING || isRefusedForNow()) && generation == queued.getGeneration();
   }
 
   /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
@@ -272,14 +273,11 @@ final class Delivery {
     nonce = grant.nonce();
     past = past.sentAt(grant.wallMillis(), intent);
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
-    if (isVote()) {
-      queue.listener.askedToVote(intent.getService());
-    }
   }
 
   private void withhold(long time) {
     leaveQueue();
-    past = past.withError(withholding().cause());
+    past = past.withError(withholding().cause()).outlastingRefusal(false);
     enter(Stage.FAILED, time);
     queue.listener.withheld(report());
   }
@@ -360,7 +358,9 @@ final class Delivery {
     }
     long jitterSeed = nonce ^ call.hashCode();
     long retryAfter = attempt.getRetryAfterMillis();
-    long wait = Retries.delayMillis(intent.getRetry(), past.failures() + 1, retryAfter, jitterSeed);
+    long wait =
+        Retries.delayMillis(
+            intent.getRetry(), past.backoffStep(intent, report), retryAfter, jitterSeed);
     var failed =
         past.failed(report, intent, time, wait, deadline == 0 ? Long.MAX_VALUE : deadline - time);
     if (failed == null) {
@@ -384,7 +384,8 @@ final class Delivery {
     var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), past.failures());
     queue.listener.willRetry(intent.getService(), retry);
     boolean responded = report.getKind() == Answer.Kind.FAILED;
-    queue.listener.failed(report(), !responded || Retries.isTransient(report.getStatus()));
+    boolean unavailable = !responded || Retries.isTransient(report.getStatus());
+    queue.listener.failed(report(), unavailable && !Prepares.isBusy(intent, report));
     return null;
   }
 
@@ -432,7 +433,14 @@ final class Delivery {
     if ((refused || lost) && before != Stage.FAILED) {
       past = past.endedBy(answer);
     }
-    enter(refused && detached ? Stage.FAILED : Stage.CLOSED, refused && detached ? time : 0);
+    if (isVote() && answer.getKind() == Answer.Kind.VALUE) {
+      past = past.voted();
+    }
+    if (refused && detached) {
+      fail(answer, time);
+    } else {
+      enter(Stage.CLOSED, 0);
+    }
     if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
       queue.listener.succeeded(intent.getService());
       if (isVote()) {
@@ -455,6 +463,17 @@ final class Delivery {
       forgetIntent(abandoned && before == Stage.SENDING);
     }
     return notice;
+  }
+
+  private void fail(Answer refusal, long time) {
+    boolean again = Prepares.outlastsRefusal(intent, refusal);
+    past = past.outlastingRefusal(again).withoutRejectedToken();
+    long wait = again ? Retries.delayMillis(intent.getRetry(), past.failures(), 0, nonce) : 0;
+    enter(Stage.FAILED, time + wait);
+  }
+
+  private boolean isRefusedForNow() {
+    return stage == Stage.FAILED && past.state().getOutlastsRefusal();
   }
 
   void discard() {
@@ -483,6 +502,11 @@ final class Delivery {
     return intent.getPrepares().getAtCommit();
   }
 
+  /** Whether it is a patient vote that waits only for its turn, at its service or at its home. */
+  boolean waitsInLine() {
+    return intent.getPrepares().getPatient() && stage == Stage.WAITING && past.isOnlyKeptWaiting();
+  }
+
   /** Whether it is a confirm or a release for an outside service. */
   boolean isEnding() {
     return intent.getEnds() != Intent.Ends.NOTHING && !intent.getEndsInternal();
@@ -490,6 +514,7 @@ final class Delivery {
 
   /** Returns the intent of a closed prepare, once. */
   Intent takePrepare() {
+    leaveQueue();
     var prepare = intent();
     storedRequest = null;
     intent = Intent.getDefaultInstance();
@@ -542,6 +567,9 @@ final class Delivery {
     if (section != null) {
       queue.remove(section, intent.getService(), due, workflow, call);
     }
+    if (isRefusedForNow()) {
+      queue.remove(Section.ENDING_REFUSED, intent.getService(), due, workflow, call);
+    }
   }
 
   private void enter(Stage next, long time) {
@@ -553,6 +581,9 @@ final class Delivery {
     if (section != null) {
       queue.add(section, intent.getService(), due, workflow, this);
     }
+    if (isRefusedForNow()) {
+      queue.add(Section.ENDING_REFUSED, intent.getService(), due, workflow, this);
+    }
   }
 
   private @Nullable Section section() {
@@ -563,12 +594,15 @@ final class Delivery {
       case WAITING -> waitingSection();
       case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
       case FAILED -> detached ? Section.DETACHED_FAILED : null;
-      case CLOSED, ACCEPTED, UNRECOGNIZED -> null;
+      case CLOSED -> isVote() && past.state().getVoted() ? Section.VOTED : null;
+      case ACCEPTED, UNRECOGNIZED -> null;
     };
   }
 
   private Section waitingSection() {
-    if (detached) {
+    if (intent.getWaitsApart()) {
+      return past.failures() == 0 ? Section.ENDING_NEW : Section.ENDING_RETRY;
+    } else if (detached) {
       return past.failures() == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
     }
     return past.failures() == 0

@@ -14,6 +14,9 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
       var entry = table.find(due.getCall());
       if (room > 0 && entry != null && entry.delivery != null && entry.delivery.isWaitingAs(due)) {
         room -= entry.delivery.intent().getSerializedSize();
+        if (entry.delivery.waitsInLine()) {
+          table.participants.renewTimeout(grant.time());
+        }
         entry.delivery.send(grant);
         table.changed(entry);
         claimed = true;

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Intent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the prepares of one {@link CallTable}, as the coordinator of a two-phase commit. The command
@@ -49,6 +50,25 @@ final class Participants {
       entry.prepare = entry.prepare.toBuilder().setReleased(true).build();
       table.changed(entry);
       end(entry, Intent.Ends.RELEASE, time);
+    }
+  }
+
+  /** The service for whose vote the workflow waits in line, or null. */
+  @Nullable String awaitedVoter() {
+    return unended.stream()
+        .filter(entry -> entry.delivery().waitsInLine())
+        .map(entry -> entry.delivery().report().getService())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Lets the timeout of a vote that waits in line begin anew. */
+  void renewTimeout(long time) {
+    for (var entry : unended) {
+      if (entry.delivery().waitsInLine()) {
+        entry.deadline = CallEntry.deadline(entry.delivery().terms(), time);
+        table.changed(entry);
+      }
     }
   }
 

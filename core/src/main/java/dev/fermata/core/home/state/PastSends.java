@@ -4,6 +4,7 @@ import dev.fermata.api.Retry;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,23 @@ record PastSends(DeliveryState state, long firstWallMillis) {
 
   int failures() {
     return state.getFailedAttempts();
+  }
+
+  /** Whether no attempt has failed since the service last said that it is busy, or at all. */
+  boolean isOnlyKeptWaiting() {
+    return failures() == state.getLastBusyAttempt();
+  }
+
+  /**
+   * How far the backoff has come with this report, counted from 1. A true failure begins it anew,
+   * since a yes may have been lost, whose locks all others in the line then wait for.
+   */
+  int backoffStep(Intent intent, Answer report) {
+    return failures() + 1 - (Prepares.isBusy(intent, report) ? 0 : state.getLastBusyAttempt());
+  }
+
+  PastSends voted() {
+    return with(state.toBuilder().setVoted(true));
   }
 
   /** Whether only its key keeps the service from acting twice, if the call is sent again. */
@@ -80,6 +98,10 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return with(state.toBuilder().setGivenAt(event));
   }
 
+  PastSends outlastingRefusal(boolean outlasts) {
+    return with(state.toBuilder().setOutlastsRefusal(outlasts));
+  }
+
   PastSends withoutKey() {
     return new PastSends(state, 0);
   }
@@ -117,11 +139,12 @@ record PastSends(DeliveryState state, long firstWallMillis) {
         responded
             && Retries.mayMeanInProgress(intent, report.getStatus())
             && outwaits(intent, time, waitMillis, leftMillis);
-    if (!inProgress && isFinal(report, intent)) {
+    boolean busy = Prepares.isBusy(intent, report);
+    if (!inProgress && !busy && isFinal(report, intent)) {
       return null;
     }
     var next = state.toBuilder().setFailedAttempts(failures() + 1);
-    if (responded && !inProgress && !attempt.getTokenRejected()) {
+    if (responded && !inProgress && !busy && !attempt.getTokenRejected()) {
       next.setFailedStatuses(state.getFailedStatuses() + 1);
     }
     if (responded ? Retries.leavesOutcomeUnknown(report.getStatus()) : !attempt.getUnsent()) {
@@ -133,8 +156,13 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     if (responded) {
       next.setTokenRejected(attempt.getTokenRejected());
     }
+    if (busy) {
+      next.setLastBusyAttempt(failures() + 1);
+    }
     next.setEarlyRetry(
-        attempt.getEarlyRetries() && !intent.getDetached() && failures() + 1 < EARLY_ATTEMPTS);
+        attempt.getEarlyRetries()
+            && !intent.getDetached()
+            && backoffStep(intent, report) < EARLY_ATTEMPTS);
     return with(next.setLastError(responded ? describe(report) : attempt.getError()));
   }
 

@@ -21,7 +21,9 @@ public final class UndeliveredCalls {
           Section.DETACHED_FAILED,
           Section.DETACHED_RETRY,
           Section.DETACHED_SENDING,
-          Section.DETACHED_NEW);
+          Section.DETACHED_NEW,
+          Section.ENDING_NEW,
+          Section.ENDING_RETRY);
 
   private UndeliveredCalls() {}
 

@@ -296,7 +296,8 @@ class SleepersTest {
             rig.loop,
             slices,
             rig.scheduler::answerDelayMillis,
-            add(activated));
+            add(activated),
+            _ -> false);
     final Watches watches =
         new Watches(0, ++term, home.workflows, rig.router, rig.loop, slices, add(woken));
     final Loop.Timer ticker = rig.loop.every(100, this::tick);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.verification.checker.WorkflowEffects;
@@ -107,7 +108,7 @@ final class Participants {
               preparesOf(post.workflow()).stream().filter(Prepare::isVote).allMatch(this::hasEnded),
           () -> respond.accept(1L, new CallTransport.Responded(200, yes("none"))));
     } else if (random.chance(faultRate)) {
-      respond.accept(random.scale(1, 100), status(503));
+      respond.accept(random.scale(1, 100), passingTrouble(post));
     } else {
       boolean isHeldUp = random.chance(faultRate / 2);
       clients
@@ -122,6 +123,17 @@ final class Participants {
                     random.chance(faultRate) ? new CallTransport.Broken("dropped") : result);
               });
     }
+  }
+
+  /** None of these needs an operator. */
+  private CallTransport.Result passingTrouble(Post post) {
+    if (random.chance(0.5)) {
+      return status(503);
+    }
+    var busy = HttpHeader.newBuilder().setName("fermata-busy").setValue("true").build();
+    return post.operation().contains("/")
+        ? status(404)
+        : new CallTransport.Responded(503, ByteString.EMPTY, List.of(busy));
   }
 
   /** Exactly what the run that committed has used must be confirmed. */
@@ -188,7 +200,8 @@ final class Participants {
     if (ref.equals(NO)) {
       return status(422);
     } else if (random.chance(0.8)) {
-      return new CallTransport.Responded(200, yes(ref));
+      var mark = ByteString.copyFromUtf8(random.chance(0.1) ? "\uFEFF" : "");
+      return new CallTransport.Responded(200, mark.concat(yes(ref)));
     }
     clients
         .get()
