@@ -5,7 +5,9 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
+import org.apache.catalina.Valve;
 import org.slf4j.LoggerFactory;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -20,6 +22,7 @@ import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.util.ReflectionUtils;
 
 /** Makes the client's beans, and the servlet for an application that has services. */
 @AutoConfiguration
@@ -78,16 +81,21 @@ public final class FermataAutoConfiguration {
       }
       var handlers = Operations.in(beans);
       PreparedTransactions transactions = null;
-      if (handlers.values().stream().anyMatch(it -> it.step() == Operations.Step.PREPARE)) {
+      var participants =
+          handlers.values().stream().filter(it -> it.step() == Operations.Step.PREPARE).toList();
+      if (!participants.isEmpty()) {
         var source = beans.getBeanProvider(DataSource.class).getIfUnique();
         if (source == null) {
           throw new IllegalStateException(
               "A @FermataParticipant needs spring-boot-starter-jdbc, and one primary DataSource.");
         }
-        transactions = new PreparedTransactions(source, properties.participants());
+        transactions =
+            new PreparedTransactions(participants, source, properties.participants(), beans);
       }
       var servlet = new ServiceServlet(handlers, settings, transactions);
-      return new ServletRegistrationBean<>(servlet, settings.path() + "/*");
+      var registration = new ServletRegistrationBean<>(servlet, settings.path() + "/*");
+      registration.setLoadOnStartup(0); // Only a servlet that was loaded is destroyed.
+      return registration;
     }
   }
 
@@ -97,7 +105,31 @@ public final class FermataAutoConfiguration {
   static class OnTomcat {
     @Bean
     WebServerFactoryCustomizer<WebServerFactory> fermataStoppingValve() {
-      return StoppingValve::addTo;
+      return factory -> addTo(factory, new StoppingValve());
+    }
+
+    @Bean
+    WebServerFactoryCustomizer<WebServerFactory> fermataReservedThreads(
+        ListableBeanFactory beans, FermataProperties properties) {
+      var paths =
+          Operations.in(beans).entrySet().stream()
+              .filter(it -> it.getValue().step() != Operations.Step.CALL)
+              .map(it -> properties.services().path() + it.getKey())
+              .collect(Collectors.toSet());
+      return factory -> {
+        if (!paths.isEmpty()) {
+          addTo(factory, new ReservedThreads(paths, properties.participants().maxConcurrent()));
+        }
+      };
+    }
+
+    /** Finds the method by name, since Tomcat's factory is another class in Spring Boot 3 and 4. */
+    private static void addTo(WebServerFactory factory, Valve valve) {
+      var add = ReflectionUtils.findMethod(factory.getClass(), "addEngineValves", Valve[].class);
+      if (add != null) {
+        Object valves = new Valve[] {valve};
+        ReflectionUtils.invokeMethod(add, factory, valves);
+      }
     }
   }
 }

@@ -38,10 +38,14 @@ public record FermataProperties(
    *
    * @param lockTimeout how long a prepare waits for its turn, and for each lock, before it gets 503
    * @param maxConcurrent how many prepares may have a connection. Keep it below the size of the
-   *     pool, since they may be waiting for a confirm that needs one
+   *     pool, so that a crowd on one row leaves some for the rest of the application
+   * @param retention for how long a call that has ended is known as a repeat. Keep it above the age
+   *     of the oldest backup of the cluster that you would restore
    */
   public record Participants(
-      @DefaultValue("2s") Duration lockTimeout, @DefaultValue("5") int maxConcurrent) {}
+      @DefaultValue("2s") Duration lockTimeout,
+      @DefaultValue("5") int maxConcurrent,
+      @DefaultValue("90d") Duration retention) {}
 
   /**
    * The settings under {@code fermata.services}.

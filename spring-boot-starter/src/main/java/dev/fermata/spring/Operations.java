@@ -37,7 +37,7 @@ final class Operations {
    *
    * @param bean is asked at each call, so that beans are made in their usual order and scope
    */
-  record Handler(Supplier<Object> bean, Method method, Type request, Step step) {
+  record Handler(Supplier<Object> bean, Class<?> type, Method method, Type request, Step step) {
     /** Calls it through the bean's proxy, if it has one. */
     @Nullable Object invoke(Object body, ServiceCall call, @Nullable Connection connection) {
       var target = bean.get();
@@ -83,7 +83,7 @@ final class Operations {
                   "would be at '" + path + "'. Use letters, digits, '_', '-' and '.' in names");
               var request = check(method, step.getValue(), where);
               var handler =
-                  new Handler(() -> beans.getBean(bean), method, request, step.getValue());
+                  new Handler(() -> beans.getBean(bean), type, method, request, step.getValue());
               require(
                   handlers.put(path, handler) == null, where, "is the second operation at " + path);
             }
@@ -143,7 +143,7 @@ final class Operations {
         .noneMatch(type -> type.getEnclosingClass() == Http.class);
   }
 
-  private static void require(boolean holds, String where, String problem) {
+  static void require(boolean holds, String where, String problem) {
     if (!holds) {
       throw new IllegalStateException(
           "Workflows cannot call this service: " + where + " " + problem + ".");

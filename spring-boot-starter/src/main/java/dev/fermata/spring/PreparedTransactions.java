@@ -1,22 +1,20 @@
 package dev.fermata.spring;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
-import java.net.URLEncoder;
-import java.sql.Connection;
+import dev.fermata.spring.Operations.Handler;
+import dev.fermata.spring.Votes.State;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import javax.sql.DataSource;
-import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
-import org.springframework.jdbc.datasource.DataSourceUtils;
-import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionSystemException;
 
 /**
  * PostgreSQL's side of a two-phase commit. It keeps nothing in memory, so any instance of the
@@ -25,56 +23,72 @@ import org.springframework.transaction.support.TransactionTemplate;
  * <p>Invariant: a call's work commits only together with its row in {@code fermata_votes}, which
  * says that it is confirmed. A release commits a row that says otherwise. So the primary key lets
  * only one of them happen, and that once.
+ *
+ * <p>Invariant: once a call is prepared, no step of it needs a turn or the application's pool.
  */
 final class PreparedTransactions {
-  /** Waiting prepares must leave threads of the web server for the confirms that they wait for. */
-  private static final int MAX_WAITING = 100;
+  /** Each prepare that waits for its turn has a thread. The rest of a crowd waits at the nodes. */
+  static final int MAX_WAITING = 100;
 
-  private static final String UNDEFINED_OBJECT = "42704";
-  private static final Set<String> ENDS_A_TRANSACTION =
-      Set.of("commit/0", "rollback/0", "setAutoCommit/1");
+  /** A serialization failure, a deadlock and a lock's timeout. */
+  private static final Set<String> CONTENTION = Set.of("40001", "40P01", "55P03");
+
+  /** Also says that all of {@code max_prepared_transactions} are in use. */
+  private static final String OUT_OF_MEMORY = "53200";
+
+  /** A transaction that has been prepared for a vote's whole timeout is not just ahead in line. */
+  private static final Duration STUCK = Duration.ofSeconds(30);
+
+  private record Found(State state, Votes.Place place) {}
+
+  /** A crowd of prepares gets only half of the reserved connections. */
+  private final Semaphore asking = new Semaphore(ReservedConnections.POOL_SIZE / 2, true);
 
   private final DataSource source;
-  private final JdbcTemplate db;
-  private final TransactionTemplate transactions;
-  private final long lockMillis;
+  private final ReservedConnections reserved;
+  private final FermataProperties.Participants settings;
+  private final Map<Handler, TransactionDefinition> declared = new HashMap<>();
 
-  /** And they must leave connections of the pool. */
+  /** Prepares that wait for one row must leave connections for the rest of the application. */
   private final Semaphore preparing;
 
-  private volatile boolean hasTable;
-
-  PreparedTransactions(DataSource source, FermataProperties.Participants settings) {
+  PreparedTransactions(
+      List<Handler> participants,
+      DataSource source,
+      FermataProperties.Participants settings,
+      ListableBeanFactory beans) {
     if (settings.lockTimeout().toMillis() < 1 || settings.maxConcurrent() < 1) {
       throw new IllegalArgumentException(
           "The settings under fermata.participants must be positive.");
+    } else if (settings.retention().toDays() < 1) {
+      throw new IllegalArgumentException("fermata.participants.retention must be at least 1d.");
     }
+    for (var participant : participants) {
+      declared.put(participant, Declarations.of(participant, source, beans));
+    }
+    Declarations.watchCalledBeans(beans);
     this.source = source;
-    db = new JdbcTemplate(source);
-    var manager = new DataSourceTransactionManager(source);
-    // Listeners would take a prepare for a commit.
-    manager.setTransactionSynchronization(DataSourceTransactionManager.SYNCHRONIZATION_NEVER);
-    transactions = new TransactionTemplate(manager);
-    lockMillis = settings.lockTimeout().toMillis();
+    this.settings = settings;
     preparing = new Semaphore(settings.maxConcurrent(), true);
+    reserved = ReservedConnections.beside(source, beans);
   }
 
-  void prepare(ServiceCall call, Consumer<Connection> work) {
-    var name = nameOf(call);
-    awaitTurn();
+  void prepare(Handler participant, Object request, ServiceCall call) {
+    var found = forPrepare(votes -> new Found(votes.stateOf(call), votes.place));
+    if (found.state == State.RELEASED) {
+      throw new CallRefusedException(410, "It has been released.");
+    } else if (found.state != State.UNKNOWN) {
+      return;
+    }
+    if (preparing.getQueueLength() >= MAX_WAITING || !acquire(preparing, settings.lockTimeout())) {
+      throw new BusyException("Others are preparing.");
+    }
     try {
-      requireTable();
-      transactions.executeWithoutResult(
-          status -> {
-            if (!isPrepared(name) && record(call, true)) {
-              work.accept(lent(DataSourceUtils.getConnection(source)));
-              // PREPARE silently rolls back a transaction that has failed, where this query throws.
-              if (status.isRollbackOnly() || !isRecorded(call, true)) {
-                throw new IllegalStateException("The method has rolled its transaction back.");
-              }
-              db.execute("prepare transaction '" + name + "'");
-            }
-          });
+      new PreparingManager(source, call, found.place)
+          .prepare(
+              Objects.requireNonNull(declared.get(participant)),
+              settings.lockTimeout(),
+              connection -> participant.invoke(request, call, connection));
     } catch (RuntimeException e) {
       throw explained(e);
     } finally {
@@ -83,137 +97,98 @@ final class PreparedTransactions {
   }
 
   void confirm(ServiceCall call) {
-    requireTable();
-    if (!finish("commit", call) && !isRecorded(call, true)) {
-      throw new CallRefusedException(409, "It has been released, or the database has lost it.");
-    }
+    end(call, State.CONFIRMED);
   }
 
-  /** If a prepare gets in between the two steps, the second times out, and the node tries again. */
   void release(ServiceCall call) {
-    try {
-      requireTable();
-      finish("rollback", call);
-      transactions.executeWithoutResult(status -> record(call, false));
-    } catch (RuntimeException e) {
-      throw explained(e);
+    end(call, State.RELEASED);
+  }
+
+  void close() {
+    reserved.onClose().run();
+  }
+
+  private void end(ServiceCall call, State wanted) {
+    var state =
+        withVotes(votes -> votes.end(call, wanted == State.CONFIRMED, settings.retention()));
+    if (state != wanted) {
+      throw switch (state) {
+        case PREPARED -> new CallRefusedException(503, "It has only just been prepared.");
+        case CONFIRMED -> new CallRefusedException(409, "It has been confirmed.");
+        case RELEASED -> new CallRefusedException(409, "It has been released.");
+        case UNKNOWN ->
+            new CallRefusedException(
+                409,
+                "The database has lost it, or it ended before fermata.participants.retention.");
+      };
     }
   }
 
-  /** Returns false if the call has this row already, and throws if it has the other. */
-  private boolean record(ServiceCall call, boolean confirmed) {
-    db.execute("set local lock_timeout = " + lockMillis);
-    var insert =
-        "insert into fermata_votes (call, workflow, confirmed) values (?, ?, ?) on conflict do nothing";
-    boolean isNew = db.update(insert, call.id(), call.workflowId(), confirmed) == 1;
-    if (!isNew && !isRecorded(call, confirmed)) {
-      throw confirmed
-          ? new CallRefusedException(410, "It has been released.")
-          : new CallRefusedException(409, "It has been confirmed.");
-    }
-    return isNew;
+  private interface Question<T> {
+    T ask(Votes votes) throws SQLException;
   }
 
-  private boolean isRecorded(ServiceCall call, boolean confirmed) {
-    return finds(
-        "select 1 from fermata_votes where call = ? and confirmed = ?", call.id(), confirmed);
-  }
-
-  private boolean isPrepared(String name) {
-    return finds(
-        "select 1 from pg_prepared_xacts where gid = ? and database = current_database()", name);
-  }
-
-  private boolean finds(String query, Object... parameters) {
-    return !db.queryForList(query, parameters).isEmpty();
-  }
-
-  /** Returns false if the call has no prepared transaction. */
-  private boolean finish(String verb, ServiceCall call) {
-    try (var connection = source.getConnection();
-        var statement = connection.createStatement()) {
-      connection.setAutoCommit(true);
-      statement.execute(verb + " prepared '" + nameOf(call) + "'");
-      return true;
+  private <T> T withVotes(Question<T> question) {
+    try (var connection = reserved.open()) {
+      return question.ask(new Votes(connection));
     } catch (SQLException e) {
-      if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
-        return false;
-      }
-      throw new IllegalStateException("Cannot " + verb + " " + nameOf(call), e);
+      throw new IllegalStateException("The database has failed.", e);
+    } catch (RuntimeException e) {
+      throw CONTENTION.contains(sqlStateOf(e))
+          ? new BusyException("Another step of it is under way.")
+          : e;
+    }
+  }
+
+  private <T> T forPrepare(Question<T> question) {
+    if (!acquire(asking, Duration.ofSeconds(Session.PATIENCE_SECONDS))) {
+      throw new CallRefusedException(503, "The database does not answer.");
+    }
+    try {
+      return withVotes(question);
+    } finally {
+      asking.release();
+    }
+  }
+
+  private static boolean acquire(Semaphore permits, Duration patience) {
+    try {
+      return permits.tryAcquire(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 
   /**
-   * The database may be down when the application starts, and its user may lack the right to
-   * create.
+   * The database's own message could hold data that does not belong in a workflow's journal.
+   *
+   * <p>A workflow waits for as long as it hears "busy", so that must not be said in a deadlock. One
+   * that PostgreSQL cannot see leads through a prepared transaction, which then grows old.
    */
-  private void requireTable() {
-    if (!hasTable && finds("select 1 where to_regclass('fermata_votes') is null")) {
-      transactions.executeWithoutResult(
-          status ->
-              db.execute(
-                  """
-              select pg_advisory_xact_lock(hashtext('fermata_votes'));
-              create table if not exists fermata_votes (
-                call text primary key,
-                workflow text not null,
-                confirmed boolean not null,
-                at timestamptz not null default now())
-              """));
+  private RuntimeException explained(RuntimeException thrown) {
+    var state = sqlStateOf(thrown);
+    if (state.startsWith("23")) {
+      return new CallRefusedException(422, "It violates a constraint (SQLSTATE " + state + ").");
+    } else if (!CONTENTION.contains(state) && !isOutOfSlots(thrown)) {
+      return thrown;
     }
-    hasTable = true;
+    var problem = "The database is busy (SQLSTATE " + state + ")";
+    return forPrepare(votes -> votes.hasPreparedFor(STUCK))
+        ? new CallRefusedException(503, problem + ", and pg_prepared_xacts has an old transaction.")
+        : new BusyException(problem + ".");
   }
 
-  private void awaitTurn() {
-    try {
-      if (preparing.getQueueLength() < MAX_WAITING
-          && preparing.tryAcquire(lockMillis, TimeUnit.MILLISECONDS)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    throw new CallRefusedException(503, "Too many are preparing. See fermata.participants.");
+  private static boolean isOutOfSlots(RuntimeException thrown) {
+    return thrown instanceof TransactionSystemException && sqlStateOf(thrown).equals(OUT_OF_MEMORY);
   }
 
-  /** These statements take no parameters, so the name has nothing that needs quoting. */
-  private static String nameOf(ServiceCall call) {
-    if (!call.id().matches("[\\w-]{1,64}")) {
-      throw new CallRefusedException(400, "That is no Fermata-Call.");
-    }
-    var name = "fermata " + call.id() + " " + URLEncoder.encode(call.workflowId(), UTF_8);
-    return name.substring(0, Math.min(name.length(), 199));
-  }
-
-  /** The database's own message could hold data that does not belong in a workflow's journal. */
-  private static RuntimeException explained(RuntimeException thrown) {
-    for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
-      var state = cause instanceof SQLException sql ? Objects.toString(sql.getSQLState(), "") : "";
-      if (state.startsWith("23")) {
-        return new CallRefusedException(422, "It violates a constraint (SQLSTATE " + state + ").");
-      } else if (state.startsWith("40") || state.equals("55P03")) {
-        return new CallRefusedException(503, "Its rows are busy (SQLSTATE " + state + ").");
+  private static String sqlStateOf(Throwable thrown) {
+    for (var cause = thrown; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SQLException sql && sql.getSQLState() != null) {
+        return sql.getSQLState();
       }
     }
-    return thrown;
-  }
-
-  /** The connection as a method gets it: it can be neither committed nor closed. */
-  private static Connection lent(Connection real) {
-    return (Connection)
-        Proxy.newProxyInstance(
-            PreparedTransactions.class.getClassLoader(),
-            new Class<?>[] {Connection.class},
-            (proxy, method, arguments) -> {
-              if (ENDS_A_TRANSACTION.contains(
-                  method.getName() + "/" + method.getParameterCount())) {
-                throw new SQLException("Only its workflow ends this transaction. Throw to say no.");
-              }
-              try {
-                return method.getName().equals("close") ? null : method.invoke(real, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getTargetException();
-              }
-            });
+    return "";
   }
 }

@@ -10,6 +10,7 @@ import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Map;
 import java.util.Objects;
@@ -62,9 +63,19 @@ final class ServiceServlet extends HttpServlet {
         send(response, 200, "application/json", answer);
       }
     } catch (CallRefusedException e) {
+      if (e instanceof BusyException) {
+        response.setHeader("Fermata-Busy", "true");
+      }
       var problem = new Problem(e.status(), String.valueOf(e.getMessage()));
       var body = JsonValues.print(JsonValues.toJson(problem));
       send(response, e.status(), "application/problem+json", body);
+    }
+  }
+
+  @Override
+  public void destroy() {
+    if (transactions != null) {
+      transactions.close();
     }
   }
 
@@ -104,12 +115,13 @@ final class ServiceServlet extends HttpServlet {
   }
 
   private Object bodyOf(HttpServletRequest request, Handler handler) throws IOException {
+    if (handler.step() == Step.CONFIRM || handler.step() == Step.RELEASE) {
+      // Only their headers count. They are larger than their prepare, and must never be refused.
+      return request.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
     var bytes = request.getInputStream().readNBytes(maxRequestBytes + 1);
     if (bytes.length > maxRequestBytes) {
       throw new CallRefusedException(413, "This is over fermata.services.max-request-size.");
-    }
-    if (handler.step() == Step.CONFIRM || handler.step() == Step.RELEASE) {
-      return bytes; // Only their headers count.
     }
     try {
       return JsonValues.fromJson(JsonValues.parse(bytes), handler.request());
@@ -143,7 +155,7 @@ final class ServiceServlet extends HttpServlet {
     switch (handler.step()) {
       case CONFIRM -> database.confirm(call);
       case RELEASE -> database.release(call);
-      default -> database.prepare(call, connection -> handler.invoke(body, call, connection));
+      default -> database.prepare(handler, body, call);
     }
   }
 

@@ -3,13 +3,10 @@ package dev.fermata.spring;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import org.apache.catalina.Valve;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
 import org.apache.catalina.valves.ValveBase;
 import org.apache.coyote.AbstractProtocol;
-import org.springframework.boot.web.server.WebServerFactory;
-import org.springframework.util.ReflectionUtils;
 
 /**
  * A Tomcat that begins to stop just after a request's first line skips the headers, and then
@@ -18,15 +15,6 @@ import org.springframework.util.ReflectionUtils;
 final class StoppingValve extends ValveBase {
   StoppingValve() {
     super(true);
-  }
-
-  /** Finds the method by name, since Tomcat's factory is another class in Spring Boot 3 and 4. */
-  static void addTo(WebServerFactory factory) {
-    var add = ReflectionUtils.findMethod(factory.getClass(), "addEngineValves", Valve[].class);
-    if (add != null) {
-      Object valves = new Valve[] {new StoppingValve()};
-      ReflectionUtils.invokeMethod(add, factory, valves);
-    }
   }
 
   @Override

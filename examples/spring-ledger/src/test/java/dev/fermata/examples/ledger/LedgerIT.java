@@ -38,9 +38,7 @@ class LedgerIT {
       site.start(part);
     }
     wire = new Wire(site);
-    var jar = Path.of("target/ledger.jar").toAbsolutePath().toString();
-    site.fermata(
-        "deploy", jar, "--cluster", site.nodes().get(0), "--service", "ledger=" + wire.url());
+    site.deploy(wire.url());
     client = Client.of(site.nodes());
   }
 
@@ -63,16 +61,11 @@ class LedgerIT {
       lock.setString(1, item + "-within");
       lock.execute();
       all.forEach(id -> client.start(id, "sell", new Sale(item, id, 10)));
-      site.await(
-          "each to reach its step",
-          () -> {
-            all.stream().filter(id -> !wire.held.contains(id)).forEach(LedgerIT::resumeIfNoVote);
-            return wire.held.size() == all.size() - 1;
-          });
+      site.await("each to reach its step", () -> wire.held.size() == all.size() - 1);
       cancelled.forEach(client::cancel);
       site.await(
           "the method to run",
-          () -> !hasEnded(item + "-within") && count("pg_locks where not granted") > 0);
+          () -> !hasEnded(item + "-within") && site.count("pg_locks where not granted") > 0);
       assertThat(sales(item + "-%")).containsExactly(item + "-after-confirm");
       site.kill(victim);
     }
@@ -83,10 +76,10 @@ class LedgerIT {
     assertThat(unpaid.stream().map(LedgerIT::outcome)).containsOnly("vetoed");
     assertThat(cancelled.stream().map(LedgerIT::outcome)).containsOnly("cancelled");
     assertThat(sales(item + "-%")).containsExactlyInAnyOrderElementsOf(paid);
-    assertThat(count("accounts where cents = 90 and name like ?", item + "-%"))
+    assertThat(site.count("accounts where cents = 90 and name like ?", item + "-%"))
         .isEqualTo(paid.size());
     assertThat(inStock(item)).isEqualTo(all.size() - paid.size());
-    assertThat(count("pg_prepared_xacts")).isZero();
+    assertThat(site.count("pg_prepared_xacts")).isZero();
   }
 
   /**
@@ -110,7 +103,7 @@ class LedgerIT {
   @Test
   void eachStepCanBeRepeatedAndNoneReversed() {
     assertThat(
-            steps(
+            site.steps(
                 "yes",
                 "enter",
                 "enter",
@@ -119,19 +112,20 @@ class LedgerIT {
                 "enter",
                 "enter/release"))
         .containsExactly(200, 200, 200, 200, 200, 409);
-    assertThat(steps("no", "enter", "enter/release", "enter/release", "enter", "enter/confirm"))
+    assertThat(
+            site.steps("no", "enter", "enter/release", "enter/release", "enter", "enter/confirm"))
         .containsExactly(200, 200, 200, 410, 409);
-    assertThat(steps("overtaken", "enter/confirm", "enter/release", "enter"))
+    assertThat(site.steps("overtaken", "enter/confirm", "enter/release", "enter"))
         .containsExactly(409, 200, 410);
-    assertThat(steps("it's", "enter", "enter/release")).containsExactly(400, 400);
+    assertThat(site.steps("it's", "enter", "enter/release")).containsExactly(400, 400);
     assertThat(Stream.of("yes", "no", "overtaken").map(it -> sales(it).size()))
         .containsExactly(1, 0, 0);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"swallow", "commit"})
+  @ValueSource(strings = {"swallow", "commit", "commitInSql"})
   void aMethodThatSpoilsItsTransactionDoesNotSayYes(String mistake) throws Exception {
-    assertThat(site.send(mistake, mistake, "t", debit(mistake)).statusCode()).isEqualTo(500);
+    assertThat(site.step(mistake, mistake).statusCode()).isEqualTo(500);
     assertThat(sales(mistake)).isEmpty();
   }
 
@@ -148,27 +142,6 @@ class LedgerIT {
         .allSatisfy(code -> assertThat(source).containsIgnoringWhitespaces(code.group(1)));
   }
 
-  /** A 5xx is tried again, as by a node, since the pool may have connections from before a kill. */
-  private static List<Integer> steps(String call, String... operations) {
-    int[] status = {0};
-    return Stream.of(operations)
-        .map(
-            operation -> {
-              site.await(
-                  operation,
-                  () -> {
-                    status[0] = site.send(operation, call, "t", debit(call)).statusCode();
-                    return status[0] < 500;
-                  });
-              return status[0];
-            })
-        .toList();
-  }
-
-  private static String debit(String account) {
-    return "{\"account\": \"" + account + "\", \"cents\": 1}";
-  }
-
   private static String outcome(String id) {
     site.await("the end of " + id, () -> hasEnded(id));
     var status = client.status(id);
@@ -176,17 +149,8 @@ class LedgerIT {
   }
 
   private static boolean hasEnded(String id) {
-    resumeIfNoVote(id);
     var status = client.status(id);
     return !status.running() && status.afterCommit() == null;
-  }
-
-  /** On a slow machine a restart outlasts a vote, so this resumes as an operator would. */
-  private static void resumeIfNoVote(String id) {
-    var paused = client.status(id).paused();
-    if (paused != null && paused.reason().equals("no-vote")) {
-      client.admin().resume(id);
-    }
   }
 
   private static List<String> named(String item, String... steps) {
@@ -208,9 +172,5 @@ class LedgerIT {
   private static List<String> sales(String accounts) {
     return site.db.queryForList(
         "select sale from entries where account like ?", String.class, accounts);
-  }
-
-  private static int count(String rows, Object... parameters) {
-    return site.db.queryForObject("select count(*) from " + rows, Integer.class, parameters);
   }
 }

@@ -27,6 +27,14 @@ class Mistakes {
   }
 
   @FermataParticipant
+  void commitInSql(Debit debit, Connection connection) throws SQLException {
+    enter(debit, connection);
+    try (var statement = connection.createStatement()) {
+      statement.execute("commit");
+    }
+  }
+
+  @FermataParticipant
   @Transactional
   void enter(Debit debit, Connection connection) throws SQLException {
     try (connection;

@@ -52,6 +52,10 @@ final class Wire implements AutoCloseable {
       if (response.statusCode() < 500) {
         holdUp(headers.getFirst("Fermata-Workflow"), "after-" + step);
       }
+      response
+          .headers()
+          .firstValue("Fermata-Busy")
+          .ifPresent(it -> exchange.getResponseHeaders().set("Fermata-Busy", it));
       exchange.sendResponseHeaders(response.statusCode(), 0);
       exchange.getResponseBody().write(response.body().getBytes(UTF_8));
     } catch (InterruptedException e) {

@@ -1,0 +1,113 @@
+package dev.fermata.examples.ledger;
+
+import dev.fermata.examples.ledger.Sales.Debit;
+import dev.fermata.spring.FermataParticipant;
+import dev.fermata.spring.FermataService;
+import dev.fermata.spring.ServiceCall;
+import org.springframework.context.ApplicationEventPublisher;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.stereotype.Component;
+import org.springframework.transaction.annotation.Isolation;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.event.TransactionalEventListener;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Participants that use what applications commonly do of Spring and PostgreSQL. */
+@FermataService(name = "ledger")
+class Habits {
+  private static final String NOTE_ISOLATION =
+      "insert into public.entries values (current_setting('transaction_isolation'), ?, 0)";
+
+  @Component
+  static class Clerk {
+    @Transactional(isolation = Isolation.SERIALIZABLE)
+    void check() {}
+
+    @TransactionalEventListener
+    void sendReceipt(Debit debit) {}
+  }
+
+  private final JdbcTemplate db;
+  private final Clerk clerk;
+  private final ApplicationEventPublisher events;
+
+  Habits(JdbcTemplate db, Clerk clerk, ApplicationEventPublisher events) {
+    this.db = db;
+    this.clerk = clerk;
+    this.events = events;
+  }
+
+  @FermataParticipant
+  @Transactional(isolation = Isolation.SERIALIZABLE)
+  void strict(Debit debit) {
+    lax(debit);
+  }
+
+  @FermataParticipant
+  void lax(Debit debit) {
+    clerk.check();
+    db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
+  @Transactional(timeout = 1)
+  void slow(Debit debit) throws InterruptedException {
+    db.update(NOTE_ISOLATION, debit.account());
+    Thread.sleep(1_100);
+  }
+
+  @FermataParticipant
+  @Transactional(readOnly = true)
+  void reading(Debit debit) {
+    db.queryForList("select from accounts");
+    if (debit.account().equals("reading")) {
+      db.update(NOTE_ISOLATION, debit.account());
+    }
+  }
+
+  @FermataParticipant
+  void tenant(Debit debit) {
+    db.execute("set local role teller; set local search_path to north");
+    db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
+  void hasty(Debit debit) {
+    db.execute("set local synchronous_commit = off; set local client_min_messages = error");
+    db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
+  void flushing(Debit debit) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void beforeCommit(boolean readOnly) {
+            db.update(NOTE_ISOLATION, debit.account());
+          }
+        });
+  }
+
+  @FermataParticipant
+  @Transactional
+  void hooked(Debit debit) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            clerk.sendReceipt(debit);
+          }
+        });
+  }
+
+  @FermataParticipant
+  void publishing(Debit debit) {
+    events.publishEvent(debit);
+  }
+
+  @FermataParticipant
+  void deferring(Debit debit, ServiceCall call) {
+    call.answerLater();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fermata.spring;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Consumer;
+import javax.sql.DataSource;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.jdbc.datasource.DataSourceUtils;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/**
+ * Runs one attempt at a prepare, as a Spring transaction whose commit is {@code PREPARE
+ * TRANSACTION}. So Spring itself applies what the method declares.
+ */
+final class PreparingManager extends DataSourceTransactionManager {
+  private static final long serialVersionUID = 1;
+  private static final Set<String> ENDS_A_TRANSACTION =
+      Set.of("commit/0", "rollback/0", "setAutoCommit/1");
+  private static final String NOT_YOURS_TO_END =
+      "Only its workflow ends this transaction. Throw to say no.";
+
+  /**
+   * A commit must read such a cursor, and so fails with this text, however the method has got at
+   * its connection. Closing the cursor fails if the transaction has failed or was rolled back,
+   * where a PREPARE would silently succeed.
+   */
+  private static final String GUARD =
+      "declare fermata_guard cursor with hold for select current_setting('"
+          + NOT_YOURS_TO_END
+          + "')";
+
+  private final transient ServiceCall call;
+  private final transient Votes.Place place;
+
+  PreparingManager(DataSource source, ServiceCall call, Votes.Place place) {
+    super(source);
+    this.call = call;
+    this.place = place;
+    setRollbackOnCommitFailure(true);
+  }
+
+  void prepare(TransactionDefinition declared, Duration lockTimeout, Consumer<Connection> method) {
+    new TransactionTemplate(this, declared)
+        .executeWithoutResult(
+            status -> {
+              var connection = DataSourceUtils.getConnection(obtainDataSource());
+              begin(new Session(connection), declared, lockTimeout);
+              Declarations.enforceDuring(connection, () -> method.accept(lent(connection)));
+            });
+  }
+
+  private void begin(Session session, TransactionDefinition declared, Duration lockTimeout) {
+    var db = session.db;
+    db.execute("set transaction read write; set local lock_timeout = " + lockTimeout.toMillis());
+    var identity = "select current_database() || ' ' || to_regclass(?)::oid";
+    if (!place.identity().equals(db.queryForObject(identity, String.class, place.table()))) {
+      throw Declarations.refusal("runs in another database than its confirm would");
+    }
+    db.execute(GUARD);
+    if (!Votes.insert(db, place, call.id(), call.workflowId(), true)) {
+      throw new BusyException("Another attempt has just ended it.");
+    }
+    if (declared.isReadOnly()) {
+      db.execute("set transaction read only");
+    }
+  }
+
+  @Override
+  protected void doCommit(DefaultTransactionStatus status) {
+    Declarations.refuseHooks();
+    if (call.isDeferred()) {
+      throw Declarations.refusal("calls answerLater, but its return is its yes");
+    }
+    var connection = DataSourceUtils.getConnection(obtainDataSource());
+    var session = new Session(connection);
+    try (var checks = connection.createStatement()) {
+      DataSourceUtils.applyTransactionTimeout(checks, obtainDataSource());
+      // Deferred triggers still run under the method's role.
+      checks.execute("close fermata_guard; set constraints all immediate");
+      session.db.execute("set local session authorization default; " + Session.DEMAND_DURABILITY);
+      session.db.queryForList("select set_config('role', ?, true)", place.owner());
+      session.end("prepare transaction '" + Votes.nameOf(call) + "'");
+      connection.commit(); // Nothing is left to commit, but a pool cannot know that.
+    } catch (SQLException e) {
+      throw translateException("PREPARE TRANSACTION", e);
+    }
+  }
+
+  /** The connection as a method gets it: it can be neither committed nor closed. */
+  private static Connection lent(Connection real) {
+    return (Connection)
+        Proxy.newProxyInstance(
+            PreparingManager.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (proxy, method, arguments) -> {
+              if (ENDS_A_TRANSACTION.contains(
+                  method.getName() + "/" + method.getParameterCount())) {
+                throw new SQLException(NOT_YOURS_TO_END);
+              }
+              try {
+                return method.getName().equals("close") ? null : method.invoke(real, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
+            });
+  }
+}

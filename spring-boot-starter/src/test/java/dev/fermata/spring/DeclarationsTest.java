@@ -1,0 +1,110 @@
+package dev.fermata.spring;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.annotation.Bean;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.resilience.annotation.Retryable;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
+
+/** A participant that declares what a prepared transaction cannot give stops the start. */
+class DeclarationsTest {
+  record Debit() {}
+
+  @EnableAutoConfiguration
+  static class Application {
+    @Bean
+    DataSource source() {
+      return new DriverManagerDataSource("jdbc:none");
+    }
+
+    @Bean(defaultCandidate = false)
+    DataSourceTransactionManager other() {
+      return new DataSourceTransactionManager(new DriverManagerDataSource("jdbc:other"));
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class Elsewhere {
+    @FermataParticipant
+    @Async
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  @Async
+  static class AllElsewhere {
+    @FermataParticipant
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  static class Twice {
+    @FermataParticipant
+    @Retryable
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  static class Apart {
+    @FermataParticipant
+    @Transactional(propagation = Propagation.REQUIRES_NEW)
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  static class Outside {
+    @FermataParticipant
+    @Transactional(propagation = Propagation.NOT_SUPPORTED)
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  static class Stubborn {
+    @FermataParticipant
+    @Transactional(noRollbackFor = Exception.class)
+    void debit(Debit debit) {}
+  }
+
+  @FermataService(name = "ledger")
+  static class Foreign {
+    @FermataParticipant
+    @Transactional("other")
+    void debit(Debit debit) {}
+  }
+
+  static Stream<Arguments> mistakes() {
+    return Stream.of(
+        Arguments.of(Elsewhere.class, "@Async"),
+        Arguments.of(AllElsewhere.class, "@Async"),
+        Arguments.of(Twice.class, "@Retryable"),
+        Arguments.of(Apart.class, "propagation"),
+        Arguments.of(Outside.class, "propagation"),
+        Arguments.of(Stubborn.class, "noRollbackFor"),
+        Arguments.of(Foreign.class, "primary DataSource"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("mistakes")
+  void theMistakeIsNamed(Class<?> bean, String advice) {
+    var application =
+        new SpringApplicationBuilder(Application.class, bean)
+            .properties("server.port=0", "server.address=127.0.0.1", "spring.sql.init.mode=never")
+            .properties("spring.main.banner-mode=off", "logging.level.root=off")
+            .properties("fermata.services.allow-unauthenticated=true");
+
+    assertThatThrownBy(() -> application.run().close())
+        .rootCause()
+        .hasMessageContainingAll(bean.getSimpleName() + ".debit", advice);
+  }
+}
