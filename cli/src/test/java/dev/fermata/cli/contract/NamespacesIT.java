@@ -127,6 +127,7 @@ class NamespacesIT {
         .contains("\"namespace\":\"buying\"");
     assertThat(audited("teams", "answered", "DELETE", "/v1/workflows/doomed"))
         .doesNotContain("result");
+    assertThat(audited("teams", "answered", "/v1/admin/triggers/clerk")).doesNotContain("mark-");
   }
 
   private void deploy(Team team) {

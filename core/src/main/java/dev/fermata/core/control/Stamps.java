@@ -7,8 +7,9 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.ViewOrBuilder;
 import dev.fermata.core.tuple.ChannelUse.Right;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,8 +31,12 @@ public final class Stamps {
   /** For a request that is not fenced, since it is made inside the process. */
   public static final Stamp NONE = Stamp.getDefaultInstance();
 
-  /** Beyond this, the oldest becomes the floor, which stands for all that have none. */
-  private static final int MAX_IN_VIEW = 256;
+  /** Beyond this, a namespace's oldest becomes its floor, which stands for all that have none. */
+  private static final int MAX_OF_A_NAMESPACE = 256;
+
+  private static final Comparator<Map.Entry<String, Position>> OLDEST_FIRST =
+      Map.Entry.<String, Position>comparingByValue(SerialOrder::compare)
+          .thenComparing(Map.Entry.comparingByKey());
 
   private Stamps() {}
 
@@ -82,17 +87,43 @@ public final class Stamps {
 
   static void record(View.Builder view, ControlRequest request) {
     subjectsOf(request).forEach(subject -> view.putStamps(subject, request.getStamp()));
-    while (view.getStampsCount() > MAX_IN_VIEW) {
-      var oldest =
-          Collections.min(
-              view.getStampsMap().entrySet(), Map.Entry.comparingByValue(SerialOrder::compare));
-      view.setStampFloor(SerialOrder.later(view.getStampFloor(), oldest.getValue()));
-      view.removeStamps(oldest.getKey());
-    }
+    subjectsOf(request).stream()
+        .map(Stamps::ownerOf)
+        .distinct()
+        .forEach(it -> dropOldest(view, it));
+  }
+
+  private static void dropOldest(View.Builder view, String owner) {
+    var excess =
+        Map.copyOf(view.getStampsMap()).entrySet().stream()
+            .filter(it -> ownerOf(it.getKey()).equals(owner))
+            .sorted(OLDEST_FIRST.reversed())
+            .skip(MAX_OF_A_NAMESPACE);
+    excess.forEach(
+        it -> {
+          view.putStampFloors(owner, SerialOrder.later(floorOf(view, owner), it.getValue()));
+          view.removeStamps(it.getKey());
+        });
   }
 
   private static Position last(ViewOrBuilder view, String subject) {
-    return view.getStampsOrDefault(subject, view.getStampFloor());
+    return view.getStampsOrDefault(subject, floorOf(view, ownerOf(subject)));
+  }
+
+  private static Position floorOf(ViewOrBuilder view, String owner) {
+    return view.getStampFloorsOrDefault(owner, view.getStampFloor());
+  }
+
+  /** The name of the namespace whose stored name ends the subject. Others are the cluster's own. */
+  private static String ownerOf(String subject) {
+    var words = subject.split(" ", 4);
+    var owner =
+        switch (words[0]) {
+          case "type", "service" -> Namespace.of(words[1]);
+          case "grant" -> Namespace.of(words[3]);
+          default -> Namespace.INTERNAL;
+        };
+    return owner.name();
   }
 
   private static List<String> subjectsOf(ControlRequest request) {

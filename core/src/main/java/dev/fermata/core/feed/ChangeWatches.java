@@ -8,6 +8,8 @@ import dev.fermata.core.schema.AwaitChange;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.FairPlaces;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +48,7 @@ final class ChangeWatches {
 
     Watch(String name) {
       this.name = name;
+      namePlaces.take(Namespace.of(name));
     }
 
     /**
@@ -67,7 +70,7 @@ final class ChangeWatches {
 
     void release(Reader reader) {
       if (readers.remove(reader)) {
-        count--;
+        readerPlaces.release(Namespace.of(name));
         reader.timer.cancel();
         reader.wake.run();
       }
@@ -99,8 +102,8 @@ final class ChangeWatches {
       } else if (!readers.isEmpty()) {
         poll(shard, after);
       }
-      if (polls.isEmpty() && readers.isEmpty()) {
-        watches.remove(name, this);
+      if (polls.isEmpty() && readers.isEmpty() && watches.remove(name, this)) {
+        namePlaces.release(Namespace.of(name));
       }
     }
   }
@@ -108,7 +111,8 @@ final class ChangeWatches {
   private final Router router;
   private final Loop loop;
   private final Map<String, Watch> watches = new HashMap<>();
-  private int count;
+  private final FairPlaces readerPlaces = new FairPlaces(MAX_READERS);
+  private final FairPlaces namePlaces = new FairPlaces(MAX_NAMES);
 
   ChangeWatches(Router router, Loop loop) {
     this.router = router;
@@ -118,14 +122,16 @@ final class ChangeWatches {
   /**
    * Calls back once, when there may be a change above the position or the wait is over.
    *
-   * @return false if too many wait already
+   * @return false if too many wait already for the channels of this one's namespace
    */
   boolean await(String name, Position after, long waitMillis, Runnable wake) {
-    if (count == MAX_READERS || (watches.size() == MAX_NAMES && !watches.containsKey(name))) {
+    var owner = Namespace.of(name);
+    if (!readerPlaces.hasRoomFor(owner)
+        || !(watches.containsKey(name) || namePlaces.hasRoomFor(owner))) {
       return false;
     }
     var watch = watches.computeIfAbsent(name, Watch::new);
-    count++;
+    readerPlaces.take(owner);
     watch.readers.add(new Reader(watch, waitMillis, wake));
     watch.cover(after);
     return true;

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketPage;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -55,6 +56,7 @@ public final class Inspector {
   /** Asks each shard for so many, and again for a whole page if that was too few. */
   private void list(Browse browse, int ofEach, Consumer<Outcome<Page>> then) {
     askAllShards(
+        browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.INTERNAL,
         InspectRequest.newBuilder().setBrowse(browse.toBuilder().setLimit(ofEach)),
         loop.timings().request().listTimeoutMillis,
         result -> Page.of(result, browse, ofEach),
@@ -84,6 +86,7 @@ public final class Inspector {
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
     askAllShards(
+        list.hasNamespace() ? Namespace.named(list.getNamespace()) : Namespace.DEFAULT,
         question,
         loop.timings().request().listTimeoutMillis,
         result -> CallList.of(result, list.getLimit()),
@@ -93,7 +96,7 @@ public final class Inspector {
   /** Lists a page of the reservations on one channel. */
   public void reservations(ListTickets list, Consumer<Outcome<TicketPage>> then) {
     if (hasJoined(then)) {
-      turns.ask(end -> askForTickets(list, end), then);
+      turns.ask(Namespace.of(list.getChannel().getName()), end -> askForTickets(list, end), then);
     }
   }
 
@@ -120,6 +123,7 @@ public final class Inspector {
 
   public void activity(Consumer<Outcome<Activity>> then) {
     askAllShards(
+        Namespace.INTERNAL,
         InspectRequest.newBuilder().setPulse(true),
         loop.timings().request().surveyTimeoutMillis,
         Activity::of,
@@ -170,12 +174,14 @@ public final class Inspector {
   }
 
   private <T> void askAllShards(
+      Namespace asker,
       InspectRequest.Builder question,
       long timeoutMillis,
       Function<ScatterGather.Result, T> summary,
       Consumer<Outcome<T>> then) {
     if (hasJoined(then)) {
       turns.ask(
+          asker,
           end ->
               ScatterGather.ask(
                   router,

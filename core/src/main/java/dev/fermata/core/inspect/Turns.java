@@ -3,13 +3,17 @@ package dev.fermata.core.inspect;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.tuple.FairPlaces;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
  * Lets a lane ask only a few lists at once, since each holds pages of many shards. The others wait
- * in order, and are refused if they are too many or have waited too long.
+ * by namespace, which take turns, and are refused if they are too many or have waited too long.
  */
 final class Turns {
   private static final int MAX_RUNNING = 8;
@@ -18,7 +22,8 @@ final class Turns {
   private record Waiting(long deadline, Runnable begin, Runnable refuse) {}
 
   private final Loop loop;
-  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final SequencedMap<Namespace, Queue<Waiting>> waiting = new LinkedHashMap<>();
+  private final FairPlaces places = new FairPlaces(MAX_WAITING);
   private int running;
 
   Turns(Loop loop) {
@@ -26,8 +31,9 @@ final class Turns {
   }
 
   /** Asks the question in its turn. It must give exactly one outcome. */
-  <T> void ask(Consumer<Consumer<Outcome<T>>> question, Consumer<Outcome<T>> then) {
-    if (waiting.size() >= MAX_WAITING) {
+  <T> void ask(
+      Namespace asker, Consumer<Consumer<Outcome<T>>> question, Consumer<Outcome<T>> then) {
+    if (!places.hasRoomFor(asker)) {
       then.accept(tooMany());
       return;
     }
@@ -38,7 +44,10 @@ final class Turns {
           beginNext();
         };
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
-    waiting.add(new Waiting(deadline, () -> question.accept(end), () -> then.accept(tooMany())));
+    places.take(asker);
+    waiting
+        .computeIfAbsent(asker, _ -> new ArrayDeque<>())
+        .add(new Waiting(deadline, () -> question.accept(end), () -> then.accept(tooMany())));
     beginNext();
   }
 
@@ -49,7 +58,12 @@ final class Turns {
 
   private void beginNext() {
     while (running < MAX_RUNNING && !waiting.isEmpty()) {
-      var next = waiting.remove();
+      var line = waiting.pollFirstEntry();
+      var next = line.getValue().remove();
+      places.release(line.getKey());
+      if (!line.getValue().isEmpty()) {
+        waiting.putLast(line.getKey(), line.getValue());
+      }
       if (loop.millis() > next.deadline) {
         next.refuse.run();
       } else {

@@ -3,10 +3,13 @@ package dev.fermata.node.gateway;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import dev.fermata.node.security.AuditLog;
 import dev.fermata.node.security.AuditLogs;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestAudit {
   private static final int MAX_RESULT_BYTES = 2_000;
+
+  /** What a namespace's response says of the action. Any other field may hold a team's data. */
+  private static final Set<String> RECORDED_FIELDS =
+      Set.of("id", "name", "state", "program", "hash", "types", "results", "outcome", "repeat");
+
   private static final AtomicLong REQUESTS = new AtomicLong();
 
   private final AuditLogs logs;
@@ -88,8 +96,26 @@ final class RequestAudit {
     if (route.template().startsWith("/v1/admin/")
         && "application/json".contentEquals(response.type())
         && response.body().size() <= MAX_RESULT_BYTES) {
-      record.putRawValue("result", new RawValue(response.body().toStringUtf8()));
+      var result =
+          route.scope() == Scope.CLUSTER
+              ? response.body()
+              : withoutData(Json.parse(response.body())).canonical();
+      record.putRawValue("result", new RawValue(result.toStringUtf8()));
     }
+  }
+
+  private static Json withoutData(Json json) {
+    return switch (json) {
+      case Json.Fields(var fields) -> {
+        var kept = new TreeMap<>(fields);
+        kept.keySet().retainAll(RECORDED_FIELDS);
+        kept.replaceAll((_, value) -> withoutData(value));
+        yield new Json.Fields(kept);
+      }
+      case Json.Items(var items) ->
+          new Json.Items(items.stream().map(RequestAudit::withoutData).toList());
+      default -> json;
+    };
   }
 
   private static ObjectNode describe(Request request, Principal principal, String path) {

@@ -15,7 +15,7 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.Set;
@@ -44,9 +44,15 @@ public final class Authority {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Folder folder;
+  private final InstantSource clock;
 
   public Authority(Path folder) {
+    this(folder, InstantSource.system());
+  }
+
+  Authority(Path folder, InstantSource clock) {
     this.folder = new Folder(folder);
+    this.clock = clock;
   }
 
   public boolean exists() {
@@ -77,7 +83,7 @@ public final class Authority {
               .formatted(holder));
     }
     return new Tokens(folder.tokensKey(), Set.of())
-        .issue(role, holder, Instant.now().plus(lifetime), namespace);
+        .issue(role, holder, clock.instant().plus(lifetime), namespace);
   }
 
   public void revokeHolder(String holder) {
@@ -193,9 +199,9 @@ public final class Authority {
     return sign(node, Pem.key(folder.read(Folder.AUTHORITY_KEY), own));
   }
 
-  private static X509v3CertificateBuilder draft(
+  private X509v3CertificateBuilder draft(
       X500Principal issuer, X500Principal subject, PublicKey key, Duration lifetime) {
-    var now = Instant.now();
+    var now = clock.instant();
     var from = Date.from(now.minus(CLOCK_SLACK));
     var until = Date.from(now.plus(lifetime));
     var serial = new BigInteger(127, RANDOM).add(BigInteger.ONE);

@@ -23,6 +23,7 @@ public final class SecurityWatcher {
   private final AuditLog audit;
   private List<String> lastRead = List.of();
   private List<String> loaded = List.of();
+  private List<String> problems = List.of();
   private Instant nextNotice = Instant.MIN;
 
   public SecurityWatcher(Security security, String host, AuditLog audit) {
@@ -37,8 +38,13 @@ public final class SecurityWatcher {
                 Folder.CERTIFICATE, Folder.KEY, Folder.AUTHORITY, Folder.TOKENS_KEY, Folder.REVOKED)
             .map(this::contentsOf)
             .toList();
-    if (contents.equals(lastRead) && !contents.equals(loaded)) {
-      reload(loaded.isEmpty());
+    // A problem may pass by itself, as when a certificate becomes valid.
+    if (contents.equals(lastRead) && !(contents.equals(loaded) && problems.isEmpty())) {
+      var before = problems;
+      problems = security.reload(host);
+      if (!contents.equals(loaded) || !problems.equals(before)) {
+        report(loaded.isEmpty());
+      }
       loaded = contents;
     }
     lastRead = contents;
@@ -49,10 +55,9 @@ public final class SecurityWatcher {
     }
   }
 
-  /** Reloads the files, and writes an audit record. The first reload is not logged as a change. */
-  private void reload(boolean first) {
+  /** Writes an audit record of a reload. The first is not logged as a change. */
+  private void report(boolean first) {
     var folder = security.folder().path();
-    var problems = security.reload(host);
     problems.forEach(problem -> LOG.warn("In {}: {}", folder, problem));
     if (!first) {
       LOG.info("Read {} again. The certificate expires at {}", folder, security.expiry());

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +79,22 @@ class ReloadTest {
 
     watcher.poll();
     assertThat(accepts()).isTrue();
+  }
+
+  /** An authority dates its certificates back by a day. */
+  @Test
+  void aCertificateThatComesEarlyIsUsedOnceItIsValid() throws InterruptedException {
+    var watcher = new SecurityWatcher(security, HOST, new AuditLog(dir.resolve("log"), 9, 999));
+    var before = security.certificate();
+    var ahead = InstantSource.offset(InstantSource.system(), Duration.ofDays(1).plusSeconds(2));
+    new Authority(dir.resolve("ours"), ahead).certify(HOST, YEAR);
+    watcher.poll();
+    watcher.poll();
+
+    Thread.sleep(Duration.ofMillis(2_100));
+    watcher.poll();
+
+    assertThat(security.certificate()).isNotEqualTo(before);
   }
 
   @Test

@@ -153,6 +153,22 @@ class GrantRacesTest {
   }
 
   @Test
+  void manyGrantsOvertakeOnlyTheRequestsOfTheirOwnNamespace() {
+    Stamp early = region.done(region.admin()::newStamp);
+    for (int i = 0; i < 100; i++) {
+      var another = new Grant(BINS + i, SHOP, ALL.rights());
+      Stamp later = region.done(region.admin()::newStamp);
+      region.<Grant>done(then -> region.admin().grant(another, false, later, then));
+    }
+
+    var shops = new Grant(SHOP.stored("tills"), Namespace.DEFAULT, ALL.rights());
+    region.<Grant>done(then -> region.admin().grant(shops, false, early, then));
+    var forgotten = new Grant(BINS + 0, SHOP, ALL.rights());
+    Outcome<Grant> late = fleet.await(then -> region.admin().grant(forgotten, true, early, then));
+    assertThat(late).isEqualTo(Stamps.overtaken());
+  }
+
+  @Test
   void aConsumerOfAGrantedChannelRunsInItsOwnNamespaceWhileItHasTheGrant() {
     deploy();
     var spec = Json.parse(json("{'kind': 'consumer', 'type': 'errand', %s}"));

@@ -201,7 +201,8 @@ public final class SpaceLeader {
               it -> reply.accept(SpaceResponse.newBuilder().setTurn(it).build()));
       case PREPARE -> prepareInTurn(request, it -> reply.accept(vote(request.getPrepare(), it)));
       case TICKET -> ticketOffice.serve(request.getTicket(), reply);
-      case LIST_TICKETS -> reply.accept(ticketOffice.list(request.getListTickets()));
+      case LIST_TICKETS ->
+          host.confirm(() -> reply.accept(ticketOffice.list(request.getListTickets())));
       case SETTLE ->
           settle(request.getSettle(), () -> reply.accept(SpaceResponse.getDefaultInstance()));
       case KIND_NOT_SET -> reply.accept(SpaceResponse.getDefaultInstance());
