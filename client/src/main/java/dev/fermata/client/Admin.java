@@ -238,6 +238,16 @@ public final class Admin {
     requests.change(paused ? "PUT" : "DELETE", path, null, TO_ANSWER, JsonNode.class);
   }
 
+  /**
+   * After a restore, lets the runs that a schedule or a consumer begins from now on make their
+   * deeds without a pause. Runs that it has begun, and a pause of the trigger itself, stay as they
+   * are.
+   */
+  public void resumeRestoredTrigger(String name) {
+    var path = "/v1/admin/trigger-pauses/" + encode(name) + "?reason=restored";
+    requests.change("DELETE", path, null, TO_ANSWER, JsonNode.class);
+  }
+
   /** Deletes a trigger, and says whether there was one. */
   public boolean deleteTrigger(String name) {
     var path = "/v1/admin/triggers/" + encode(name);

@@ -60,6 +60,7 @@ public final class Lane implements Network.Receiver {
   private final Positions positions;
   private final CounterReplica counter;
   private final AgreedClock clock;
+  private final ClientService clientOfTriggers;
   private final LocalReplicas localReplicas;
   private final Worker worker;
   private final ClientService clientService;
@@ -128,7 +129,7 @@ public final class Lane implements Network.Receiver {
             logs,
             positions,
             jobs,
-            new ListedRuns(snapshotsOfTriggers),
+            new ListedRuns(snapshotsOfTriggers, this::clientOfTriggers, loop),
             (start, type, answer, then) ->
                 programLoader.load(
                     start.getProgram(),
@@ -163,10 +164,9 @@ public final class Lane implements Network.Receiver {
                 refresher::refresh,
                 this::hasAllDeploys);
     this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);
-    this.triggers = new Triggers(clientService, loop);
-    var _ =
-        new ControllerHost(
-            router, serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers), clock, loop);
+    this.clientOfTriggers = serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers);
+    this.triggers = new Triggers(clientService, loop, clock, () -> router.view().getCluster());
+    var _ = new ControllerHost(router, clientOfTriggers, clock, loop);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =
@@ -270,6 +270,10 @@ public final class Lane implements Network.Receiver {
 
   public Triggers triggers() {
     return triggers;
+  }
+
+  private ClientService clientOfTriggers() {
+    return clientOfTriggers;
   }
 
   public Migrator migrator() {

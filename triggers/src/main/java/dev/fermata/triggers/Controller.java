@@ -10,7 +10,6 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.triggers.TriggerState.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +39,7 @@ final class Controller {
   private final Session session;
   private final RunWatcher watcher;
   private final SetAsideRuns setAside;
-  private final FailedMoves failedMoves;
+  private final SkippedTuples skipped;
   private @Nullable TriggerSpec spec;
 
   /** Null during a round. */
@@ -66,7 +65,7 @@ final class Controller {
     this.session = new Session(client, loop, namespace, this::onTrouble);
     this.watcher = new RunWatcher(namespace, definition.name(), client, loop, this::wake);
     this.setAside = new SetAsideRuns(definition.name(), session);
-    this.failedMoves = new FailedMoves(loop);
+    this.skipped = new SkippedTuples(loop);
     this.sleep = loop.after(0, this::beginRound);
   }
 
@@ -118,20 +117,22 @@ final class Controller {
             definition,
             state,
             setAside,
-            failedMoves,
+            skipped,
             conflicts,
             now.getAsLong(),
             origin,
             session,
             watcher,
             this::onFinished);
-    round.collectEndings();
-    round.reportFailedMove();
     var parsed = spec == null ? TriggerSpec.parse(definition.spec()) : spec;
     var source = parsed.source();
     spec = parsed;
-    spec.settleMissingRuns(round);
-    if (definition.paused()) {
+    new RunEndings(round, parsed instanceof StandingConsumer it ? it.attempts() : 1).collect();
+    round.reportFailedMove();
+    parsed.settleMissingRuns(round);
+    if (definition.deleted() && parsed instanceof StandingConsumer consumer) {
+      consumer.windDown(round);
+    } else if (definition.paused()) {
       round.finish(timings.maxTriggerSleepMillis);
     } else if (source == null) {
       parsed.plan(round);

@@ -48,8 +48,12 @@ record Cron(BitSet seconds, BitSet minutes, BitSet hours, Predicate<LocalDate> d
   static List<Cron> parse(String text) {
     boolean isCrontab = text.strip().split("\\s+", -1).length == 5;
     var dialect = isCrontab ? CronType.UNIX : CronType.SPRING53;
+    // The library reads SUN as 7, from which no range of crontab's can begin.
+    var numbered = isCrontab ? text.replaceAll("(?i)(?<!-)\\bSUN\\b", "0") : text;
     var parsed =
-        new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect)).parse(text).validate();
+        new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect))
+            .parse(numbered)
+            .validate();
     var alternatives = parsed instanceof CompositeCron joined ? joined.getCrons() : List.of(parsed);
     return alternatives.stream().map(it -> of(it.retrieveFieldsAsMap(), isCrontab)).toList();
   }

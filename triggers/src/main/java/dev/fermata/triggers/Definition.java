@@ -16,9 +16,19 @@ import java.util.Optional;
  * @param revision random, and new with each change
  * @param sinceMillis when it was last changed or resumed. No earlier time of its spec is started
  * @param eras a schedule's earlier timetables that still owed times then, oldest first
+ * @param trustedIn the cluster in which it was defined, or last resumed after a restore. In one
+ *     that is restored from a later backup, its runs pause before their deeds
+ * @param deleted it is paused and hidden, and is kept only while a consumer still has runs
  */
 record Definition(
-    String name, String revision, Json spec, boolean paused, long sinceMillis, List<Era> eras) {
+    String name,
+    String revision,
+    Json spec,
+    boolean paused,
+    long sinceMillis,
+    List<Era> eras,
+    String trustedIn,
+    boolean deleted) {
   static final String CHANNEL = Limits.TRIGGER_CHANNELS;
   static final ChannelId ALL = Limits.channel(CHANNEL, "");
 
@@ -37,7 +47,9 @@ record Definition(
               json.object("spec").json(),
               json.get("paused") == Json.Literal.TRUE,
               json.number("since"),
-              json.has("eras") ? json.items("eras").stream().map(Era::parse).toList() : List.of()));
+              json.has("eras") ? json.items("eras").stream().map(Era::parse).toList() : List.of(),
+              json.textOrEmpty("trustedIn"),
+              json.get("deleted") == Json.Literal.TRUE));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }
@@ -48,7 +60,14 @@ record Definition(
     if (!eras.isEmpty()) {
       json.with("eras", new Json.Items(eras.stream().map(Era::json).toList()));
     }
-    return json.json();
+    if (deleted) {
+      json.with("deleted", true);
+    }
+    return json.withUnlessEmpty("trustedIn", trustedIn).json();
+  }
+
+  Definition asDeleted(String nextRevision) {
+    return new Definition(name, nextRevision, spec, true, sinceMillis, eras, trustedIn, true);
   }
 
   /** Matches this revision alone. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the triggers of all namespaces. Each keeps its own in its own channels, so a trigger has no
@@ -23,6 +24,10 @@ final class Directory {
 
   /** Definitions that race can pass the limit together. */
   private static final int MAX_FOUND = 2 * Triggers.MAX_TRIGGERS;
+
+  private static final String UNFINISHED =
+      "The deleted consumer '%s' still has runs, or tuples with deeds. Define it again under that name,"
+          + " or let those runs end and take those tuples.";
 
   record Entry(Namespace namespace, Definition definition) {}
 
@@ -37,6 +42,42 @@ final class Directory {
     var entry = new JsonObject().with("namespace", session.namespace().name());
     var body = new TransactionBody().requireAbsent(CHANNEL, entry).put(CHANNEL, entry.json(), 1);
     session.in(Namespace.INTERNAL).transact(body, _ -> then.run());
+  }
+
+  /** Why a trigger cannot get this spec beside all others, or null if it can. */
+  static @Nullable String obstacleTo(
+      Namespace namespace, String name, Json spec, @Nullable Definition old, List<Entry> all) {
+    if (old == null && all.size() >= Triggers.MAX_TRIGGERS) {
+      // The limit is for all namespaces together, since one lane runs all triggers.
+      return "A cluster may have " + Triggers.MAX_TRIGGERS + " triggers at most.";
+    }
+    if (old != null
+        && !JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
+      return old.deleted()
+          ? UNFINISHED.formatted(name)
+          : "'" + name + "' is another kind of trigger. Delete it first.";
+    }
+    for (var entry : all) {
+      var other = entry.definition();
+      if (entry.namespace().equals(namespace)
+          && !other.name().equals(name)
+          && wouldRepeatDeeds(spec, other, namespace)
+          && (old == null || !wouldRepeatDeeds(old.spec(), other, namespace))) {
+        return other.deleted()
+            ? UNFINISHED.formatted(other.name())
+            : "'%s' starts the same workflow for these tuples, so each would make its deeds twice. Change or delete that consumer."
+                .formatted(other.name());
+      }
+    }
+    return null;
+  }
+
+  /** A consumer knows only the deeds of its own runs, so a new name would make them again. */
+  private static boolean wouldRepeatDeeds(Json spec, Definition other, Namespace namespace) {
+    return TriggerSpec.parse(spec) instanceof StandingConsumer one
+        && TriggerSpec.parse(other.spec()) instanceof StandingConsumer two
+        && (other.deleted() || one.type().equals(two.type()))
+        && one.source().overlaps(two.source(), namespace);
   }
 
   static void findAll(Session session, Consumer<List<Entry>> then) {

@@ -66,6 +66,10 @@ final class Expiry implements TriggerSpec {
 
   @Override
   public void plan(Round round) {
+    if (pass == null && round.skipped.holdsUpNextPass()) {
+      round.finish(round.pollMillis());
+      return;
+    }
     var cutoff = Instant.ofEpochMilli(round.nowMillis).minus(after);
     var current = pass == null ? new Pass(field.upTo(cutoff), null, 0) : pass;
     // One tuple that somebody else takes first, or that cannot be moved, fails the whole batch. So
@@ -105,7 +109,7 @@ final class Expiry implements TriggerSpec {
   }
 
   private void take(Round round, Row row) {
-    if (!round.failedMoves.contains(row)) {
+    if (!round.skipped.contains(row)) {
       long copies = shrunk(row.getCount(), round.conflicts);
       round.move(source, row, copies, moveTo);
       round.state.removed = Math.min(round.state.removed + copies, Long.MAX_VALUE / 2);

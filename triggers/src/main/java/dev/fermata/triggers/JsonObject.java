@@ -36,6 +36,10 @@ record JsonObject(SortedMap<String, Json> fields) {
     return with(name, value == null ? Json.Literal.NULL : new Json.Text(value));
   }
 
+  JsonObject withUnlessEmpty(String name, String value) {
+    return value.isEmpty() ? this : with(name, value);
+  }
+
   JsonObject with(String name, long value) {
     return with(name, new Json.Decimal(BigDecimal.valueOf(value)));
   }
@@ -85,6 +89,10 @@ record JsonObject(SortedMap<String, Json> fields) {
 
   @Nullable String optionalText(String name) {
     return has(name) ? text(name) : null;
+  }
+
+  String textOrEmpty(String name) {
+    return has(name) ? text(name) : "";
   }
 
   long number(String name) {

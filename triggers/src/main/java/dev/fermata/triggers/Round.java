@@ -4,18 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.triggers.TriggerState.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +37,7 @@ final class Round {
   final Definition definition;
   final TriggerState state;
   final SetAsideRuns setAside;
-  final FailedMoves failedMoves;
+  final SkippedTuples skipped;
 
   /** The wall time that a majority of clocks has reached. */
   final long nowMillis;
@@ -54,7 +52,7 @@ final class Round {
   private final RunWatcher watcher;
   private final LongConsumer finished;
   private final Json before;
-  private final long beganMillis;
+  final long beganMillis;
   private final TransactionBody body = new TransactionBody();
   private final List<Runnable> afterCommit = new ArrayList<>();
   private final List<Row> moved = new ArrayList<>();
@@ -67,7 +65,7 @@ final class Round {
       Definition definition,
       TriggerState state,
       SetAsideRuns setAside,
-      FailedMoves failedMoves,
+      SkippedTuples skipped,
       int conflicts,
       long nowMillis,
       String origin,
@@ -77,7 +75,7 @@ final class Round {
     this.definition = definition;
     this.state = state;
     this.setAside = setAside;
-    this.failedMoves = failedMoves;
+    this.skipped = skipped;
     this.conflicts = conflicts;
     this.origin = origin;
 
@@ -111,69 +109,62 @@ final class Round {
         });
   }
 
+  void ifGranted(TupleSource source, Runnable plan, Runnable otherwise) {
+    session.ifGranted(source, plan, _ -> otherwise.run());
+  }
+
   String randomId() {
     return session.randomId();
   }
 
-  void collectEndings() {
-    for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
-      var latest = watcher.latest(run.id());
-      if (latest.hasEnded()) {
-        end(run, latest);
-      }
-    }
+  RunWatcher.RunStatus statusOf(Run run) {
+    return watcher.latest(run.id());
   }
 
-  /** Frees the places of the runs that are paused. */
+  /** Frees the places of the runs that are paused, and shows why they are. */
   void setPausedRunsAside() {
     for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
-      if (watcher.latest(run.id()) instanceof RunWatcher.Running(var paused)
-          && paused
+      if (statusOf(run) instanceof RunWatcher.Running running
+          && running.isPaused()
           && setAside.hasRoomFor(run)) {
         state.runs.remove(run);
-        setAside.add(run, state, body);
+        // Its ending will have its deeds.
+        setAside.add(run.withDeeds(SentKeys.getDefaultInstance()), state, body);
+        report(
+            "%s: paused as %s, and waits for an operator".formatted(run.id(), running.pausedAs()));
       }
     }
   }
 
-  /**
-   * Like {@link #collectEndings}, for the runs that are set aside. One that has not committed stays
-   * there until its tuple has a place for its retry.
-   */
-  void collectEndingsSetAside(BooleanSupplier hasPlace) {
-    int collected = 0;
-    for (var run : List.copyOf(setAside.all())) {
-      var latest = watcher.latest(run.id());
-      // It was seen to run. So if it is missing, it has ended and its outcome has been purged.
-      boolean hasEnded = latest.hasEnded() || latest instanceof RunWatcher.Missing;
-      if (hasEnded
-          && collected < TriggerSpec.MAX_RUNS
-          && (latest instanceof RunWatcher.Committed || hasPlace.getAsBoolean())) {
-        setAside.remove(run, state, body);
-        end(run, latest);
-        collected++;
-      }
+  /** Gives a tuple that awaits a retry a place under its consumer's limit. */
+  void place(Run run) {
+    state.runs.add(run.fittedAmong(state.runs, TriggerState.MAX_DEED_BYTES));
+  }
+
+  void setAsideIfRoom(Run run) {
+    if (setAside.hasRoomFor(run)) {
+      setAside.add(run, state, body);
+    } else {
+      place(run);
     }
   }
 
-  private void end(Run run, RunWatcher.RunStatus how) {
-    state.end(run, how, nowMillis);
-    if (how instanceof RunWatcher.Failed failed && failed.wasRefused() && !run.digest().isEmpty()) {
-      // Reserved tuples must not fill all places, so one with nothing to remember leaves the list.
-      var retry = state.runs.getLast();
-      if (retry.failures() == 0 && retry.sentKeys().getSerializedSize() == 0) {
-        failedMoves.skip(state.runs.removeLast().digest());
-      }
-    }
-    if (how instanceof RunWatcher.Failed(var why, _, _)) {
-      logAfterCommit(run.id() + " failed: " + why.lines().findFirst().orElse(""));
-    }
+  /** Takes a run from those that are set aside. */
+  void takeBack(Run run) {
+    setAside.remove(run, state, body);
+  }
+
+  /** Removes what is left of a deleted trigger, in place of finishing the round. */
+  void erase() {
+    body.take(Definition.ALL, definition.match());
+    body.take(TriggerState.channelOf(name()), new JsonObject().with("version", state.version));
+    session.transact(body, erased -> finished.accept(erased ? Long.MAX_VALUE : CONFLICT));
   }
 
   void reportFailedMove() {
-    if (failedMoves.unreported != null) {
-      report(failedMoves.unreported);
-      afterCommit.add(() -> failedMoves.unreported = null);
+    if (skipped.unreported != null) {
+      report(skipped.unreported);
+      afterCommit.add(() -> skipped.unreported = null);
     }
   }
 
@@ -231,27 +222,16 @@ final class Round {
     return bytes < MAX_BYTES;
   }
 
-  /** Visits rows for as long as the visitor returns true, and then finishes the round. */
-  void scan(TupleSource source, List<Query> queries, int pageRows, Predicate<Row> visitor) {
-    scan(source, queries, pageRows, visitor, () -> {});
-  }
-
-  void scan(
-      TupleSource source,
-      List<Query> queries,
-      int pageRows,
-      Predicate<Row> visitor,
-      Runnable scanned) {
+  /** Calls back with the row of a run's tuple, or with null if the source does not have it. */
+  void find(TupleSource source, Run run, int pageRows, Consumer<@Nullable Row> then) {
+    var found = new ArrayList<Row>();
     session
         .reading(source)
         .scan(
-            queries,
+            List.of(source.queryAt(run.key())),
             pageRows,
-            visitor,
-            () -> {
-              scanned.run();
-              finish(pauseAfter(elapsedMillis()));
-            });
+            row -> !(TupleSource.digest(row).equals(run.digest()) && found.add(row)),
+            () -> then.accept(found.isEmpty() ? null : found.getFirst()));
   }
 
   void readPage(
@@ -322,7 +302,7 @@ final class Round {
       return;
     }
     if (moved.size() == 1) {
-      failedMoves.add(moved.getFirst(), why);
+      skipped.addFailedMove(moved.getFirst(), why);
     }
     finished.accept(CONFLICT);
   }

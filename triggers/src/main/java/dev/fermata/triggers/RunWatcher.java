@@ -2,8 +2,10 @@ package dev.fermata.triggers;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.home.state.DeedHistory;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
@@ -24,12 +26,19 @@ final class RunWatcher {
     default boolean hasEnded() {
       return this instanceof Committed || this instanceof Failed || this instanceof Abandoned;
     }
+
+    default boolean isPaused() {
+      return this instanceof Running(var pausedAs) && !pausedAs.isEmpty();
+    }
   }
 
   /** A request about it is on its way, or will be sent again. */
   record Pending() implements RunStatus {}
 
-  record Running(boolean paused) implements RunStatus {}
+  /**
+   * @param pausedAs the reason of its pause, or empty
+   */
+  record Running(String pausedAs) implements RunStatus {}
 
   /**
    * Its home has no such workflow. It may yet be started by a controller that has been replaced.
@@ -42,18 +51,9 @@ final class RunWatcher {
   record Committed() implements RunStatus {}
 
   /**
-   * @param lostItsTuple whether something else has taken the tuple that it was to consume
-   * @param sentKeys what its series has sent; absent if it could not be started
+   * @param deeds those of its series; absent if it could not be started
    */
-  record Failed(String why, boolean lostItsTuple, Optional<SentKeys> sentKeys)
-      implements RunStatus {
-    /** Whether others had reserved what it takes. A program's own abort has no detail. */
-    boolean wasRefused() {
-      return why.startsWith(Program.RESERVED + " ");
-    }
-  }
-
-  private static final RunStatus PAUSED = new Running(true);
+  record Failed(String why, Ending.Cause cause, Optional<SentKeys> deeds) implements RunStatus {}
 
   private final Namespace namespace;
   private final String trigger;
@@ -83,11 +83,13 @@ final class RunWatcher {
     runs.keySet().retainAll(ids);
   }
 
-  void start(TriggerState.Run run, String type, ByteString input, @Nullable Pattern take) {
+  void start(Run run, String type, ByteString input, @Nullable Pattern take) {
     var id = run.id();
     var facts = TriggerRun.newBuilder().setDueWallMillis(run.scheduledMillis());
-    if (!run.series().isEmpty()) {
-      facts.setSeries(trigger + "#" + run.series()).setSentKeys(run.sentKeys());
+    facts.setTrustedIn(run.series().trustedIn());
+    if (run.hasTuple()) {
+      facts.setSeries(trigger + "#" + run.series().name());
+      facts.setSentKeys(DeedHistory.forNextAttempt(run.deeds()));
     }
     runs.put(id, new Pending());
     client.startRun(
@@ -110,7 +112,7 @@ final class RunWatcher {
   }
 
   private void poll(String id, long waitMillis) {
-    if (PAUSED.equals(runs.get(id))) {
+    if (runs.getOrDefault(id, new Pending()).isPaused()) {
       client.status(namespace.stored(id), waitMillis, observer(id));
     } else if (runs.containsKey(id)) {
       client.statusOnceEndedOrPaused(namespace.stored(id), waitMillis, observer(id));
@@ -122,13 +124,15 @@ final class RunWatcher {
       switch (outcome) {
         case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
         case Outcome.Done<Status>(var status) -> {
-          see(id, new Running(status.hasPaused()));
+          see(id, new Running(status.getPaused().getReason()));
           poll(id, loop.timings().workflow().triggerRunPollMillis);
         }
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
             see(id, new Missing());
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
-            see(id, new Failed(namespace.readable(detail), false, Optional.empty()));
+            see(
+                id,
+                new Failed(namespace.readable(detail), Ending.Cause.OTHER_CAUSE, Optional.empty()));
         default -> {
           see(id, new Pending());
           loop.after(loop.timings().workflow().triggerPollMillis, () -> poll(id, 0));
@@ -146,15 +150,15 @@ final class RunWatcher {
         ? new Committed()
         : new Failed(
             (ending.getReason() + " " + ending.getDetail()).strip(),
-            ending.getDetail().equals(Program.TUPLE_TAKEN),
+            ending.getCause(),
             Optional.of(status.getSentKeys()));
   }
 
   private void see(String id, RunStatus runStatus) {
     var before = runs.replace(id, runStatus);
     boolean isNews =
-        runStatus.equals(PAUSED)
-            ? !PAUSED.equals(before)
+        runStatus.isPaused()
+            ? !runStatus.equals(before)
             : !(runStatus instanceof Running || runStatus instanceof Pending);
     if (before != null && isNews) {
       changed.run();

@@ -3,7 +3,6 @@ package dev.fermata.triggers;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.triggers.TriggerState.Run;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -82,7 +81,7 @@ record Schedule(
       state.handledMillis = due; // It was skipped early, or a clock that was ahead was here.
     } else if (state.runs.size() < (overlap == Overlap.ALLOW ? MAX_RUNS : 1)) {
       var id = round.name() + "@" + Instant.ofEpochMilli(due);
-      var run = Run.ofSchedule(id, due, round.nowMillis);
+      var run = Run.ofSchedule(id, due, round.nowMillis, round.definition.trustedIn());
       state.runs.add(run);
       markHandled(round, due);
       start(round, run);

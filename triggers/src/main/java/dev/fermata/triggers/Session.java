@@ -3,6 +3,7 @@ package dev.fermata.triggers;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
@@ -80,11 +81,15 @@ record Session(
         page -> {
           boolean more = page.results().stream().flatMap(List::stream).allMatch(visitor);
           if (more && page.next() != null) {
-            scan(queries, Math.min(2 * pageRows, 1_000), page.next(), visitor, then);
+            scan(queries, nextPageRows(pageRows), page.next(), visitor, then);
           } else {
             then.run();
           }
         });
+  }
+
+  static int nextPageRows(int pageRows) {
+    return Math.min(2 * pageRows, 1_000);
   }
 
   /** Each page has a snapshot of its own, since a large channel takes longer than one is kept. */
@@ -122,7 +127,7 @@ record Session(
         whenDone(
             status -> {
               var ending = status.getEnding();
-              if (ending.getCommitted() || ending.getReason().equals("no-match")) {
+              if (ending.getCommitted() || ending.getCause() == Ending.Cause.NO_MATCH) {
                 then.accept(ending.getCommitted());
               } else {
                 rejected.accept(ending.getReason() + ". " + ending.getDetail());

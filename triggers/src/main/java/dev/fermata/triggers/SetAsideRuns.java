@@ -5,30 +5,30 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.triggers.TriggerState.Run;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
- * A consumer's runs that were paused, from then until they end. They keep their tuples, but take no
- * place under the consumer's limit. Each is a tuple of its own, so that a crowd of them does not
- * make the trigger's state large. This is a controller's copy of those tuples.
+ * A consumer's runs that wait for something other than a backoff: those that were paused, and
+ * tuples that cannot be served now. They keep their tuples and their deeds, but take no place under
+ * the consumer's limit. Each is a tuple of its own, so that a crowd of them does not make the
+ * trigger's state large. This is a controller's copy of those tuples.
  *
  * <p>Invariant: they change only in a transaction that gives the state a new {@link
  * TriggerState#setAsideVersion}. So the copy is right if it has the state's version.
  */
 final class SetAsideRuns {
-  /** Both bounds let one transaction delete them all. Further paused runs keep their places. */
+  /** Further runs keep their places. */
   private static final int MAX_RUNS = 10_000;
 
-  private static final int MAX_KEY_BYTES = 1 << 20;
+  private static final int MAX_KEY_BYTES = 2 << 20;
+  private static final int MAX_DEED_BYTES = 2 << 20;
   private static final int PAGE_ROWS = 1_000;
 
   private final ChannelId channel;
   private final Session session;
-  private Map<String, Run> runs = new LinkedHashMap<>();
+  private List<Run> runs = new ArrayList<>();
   private long keyBytes;
   private String version = "";
 
@@ -47,25 +47,25 @@ final class SetAsideRuns {
       then.run();
       return;
     }
-    var stored = new LinkedHashMap<String, Run>();
+    var stored = new ArrayList<Run>();
     session.scan(
         List.of(Query.newBuilder().setPattern(Patterns.any(channel)).build()),
         PAGE_ROWS,
         row -> {
           var run = Run.parse(Json.parse(row.getTuple()));
-          stored.put(run.id(), run);
+          stored.addAll(Collections.nCopies((int) row.getCount(), run));
           return true;
         },
         () -> {
           runs = stored;
-          keyBytes = stored.values().stream().mapToLong(Run::keyBytes).sum();
+          keyBytes = stored.stream().mapToLong(Run::keyBytes).sum();
           version = state.setAsideVersion;
           then.run();
         });
   }
 
-  Collection<Run> all() {
-    return runs.values();
+  List<Run> all() {
+    return Collections.unmodifiableList(runs);
   }
 
   boolean hasRoomFor(Run run) {
@@ -73,16 +73,17 @@ final class SetAsideRuns {
   }
 
   void add(Run run, TriggerState state, TransactionBody body) {
-    runs.put(run.id(), run);
+    var fitted = run.hasDeeds() ? run.fittedAmong(runs, MAX_DEED_BYTES) : run;
+    runs.add(fitted);
     keyBytes += run.keyBytes();
-    body.put(channel, run.json(), 1);
+    body.put(channel, fitted.json(), 1);
     changed(state);
   }
 
   void remove(Run run, TriggerState state, TransactionBody body) {
-    runs.remove(run.id());
+    runs.remove(run);
     keyBytes -= run.keyBytes();
-    body.takeExactly(channel, run.json(), 1);
+    body.remove(channel, run.json());
     changed(state);
   }
 

@@ -1,21 +1,27 @@
 package dev.fermata.triggers;
 
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.triggers.TriggerState.Run;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a workflow for each tuple that matches. The workflow's first step is the take of that
  * tuple, so the tuple stays in its channel until the workflow commits, and is consumed exactly
  * once.
+ *
+ * <p>Invariant: while a tuple with deeds exists, it keeps its {@link Run}, even if the consumer no
+ * longer looks at it or has been deleted.
  *
  * @param limit how many tuples may be running or waiting for a retry, beside the {@link
  *     SetAsideRuns}
@@ -28,7 +34,8 @@ record StandingConsumer(
     int limit,
     int attempts,
     String deadLetters,
-    @Nullable String keyField)
+    @Nullable String keyField,
+    Backlog backlog)
     implements TriggerSpec {
 
   /** No run is added once their keys take this much of the state, which must fit in a tuple. */
@@ -56,7 +63,8 @@ record StandingConsumer(
         (int) spec.number("limit", 16, 1, MAX_RUNS),
         (int) spec.number("attempts", 5, 1, 1_000),
         deadLetters,
-        spec.optionalText("keyField"));
+        spec.optionalText("keyField"),
+        new Backlog(source));
   }
 
   @Override
@@ -68,48 +76,101 @@ record StandingConsumer(
   @Override
   public void plan(Round round) {
     round.setPausedRunsAside();
-    // The definition may have changed since a tuple failed.
-    round.state.runs.removeIf(run -> !run.isOpen() && !source.covers(run.key()));
-    var due =
-        round.state.runs.stream()
-            .filter(run -> !run.isOpen())
-            .filter(run -> run.failures() >= attempts || run.isDueAt(round.nowMillis))
-            .filter(run -> !round.failedMoves.contains(run.digest()))
-            .findFirst();
-    if (due.isPresent()) {
-      retry(round, due.get());
-      return;
+    for (var run : List.copyOf(round.state.runs)) {
+      if (!run.isOpen() && cannotBeMoved(round, run) && round.setAside.hasRoomFor(run)) {
+        round.state.runs.remove(run);
+        round.setAsideIfRoom(run);
+      }
     }
-    round.collectEndingsSetAside(() -> hasPlaceToReturnTo(round));
-    if (round.state.runs.size() < limit) {
-      startMore(round);
+    var due = nextDue(round);
+    if (round.state.runs.size() < limit && (due.isEmpty() || backlog.isOverdue(round))) {
+      backlog.look(round, new FreePlaces(this, round), limit, due.isPresent());
+    } else if (due.isPresent()) {
+      retry(round, due.get());
     } else {
       round.finish(round.pollMillis());
     }
   }
 
-  /** A crowd of cancelled runs leaves half of the places to new tuples. */
-  private boolean hasPlaceToReturnTo(Round round) {
-    return round.state.runs.size() < Math.ceilDiv(limit, 2) && keyBytes(round) < MAX_KEY_BYTES;
+  /** Takes the place of {@link #plan} once it is deleted. What is left goes with its last run. */
+  void windDown(Round round) {
+    var due = nextDue(round);
+    if (due.isPresent()) {
+      retry(round, due.get());
+    } else if (round.state.runs.isEmpty() && round.setAside.all().isEmpty()) {
+      round.erase();
+    } else {
+      round.finish(round.pollMillis());
+    }
+  }
+
+  private Optional<Run> nextDue(Round round) {
+    // A crowd of runs that were set aside leaves half of the places to new tuples.
+    boolean hasPlace =
+        round.state.runs.size() < Math.ceilDiv(limit, 2) && keyBytes(round) < MAX_KEY_BYTES;
+    long deedBytesLeft = TriggerState.MAX_DEED_BYTES - Run.deedBytes(round.state.runs);
+    var aside =
+        round.setAside.all().stream()
+            .filter(
+                run ->
+                    run.failures() >= attempts
+                        || round.definition.deleted()
+                        || (hasPlace && run.deeds().getSerializedSize() <= deedBytesLeft));
+    return Stream.concat(round.state.runs.stream(), aside)
+        .filter(run -> !run.isOpen() && isDue(round, run))
+        .findFirst();
+  }
+
+  private boolean isDue(Round round, Run run) {
+    return covers(round, run)
+        ? run.isDueAt(round.nowMillis) && !cannotBeMoved(round, run)
+        : run.isDueAt(round.nowMillis) || !run.hasDeeds();
+  }
+
+  private boolean cannotBeMoved(Round round, Run run) {
+    return run.failures() >= attempts && round.skipped.contains(run.digest());
+  }
+
+  /** The definition may have changed since a tuple failed. */
+  private boolean covers(Round round, Run run) {
+    return !round.definition.deleted()
+        && source.covers(run.key())
+        && channelOf(round, run).equals(source.storedChannel(round.namespace()));
+  }
+
+  private String channelOf(Round round, Run run) {
+    var stored = run.series().channel();
+    return stored.isEmpty() ? source.storedChannel(round.namespace()) : stored;
   }
 
   private static long keyBytes(Round round) {
     return round.state.runs.stream().mapToLong(Run::keyBytes).sum();
   }
 
-  /** Looks for the tuple under its key. If it has gone, so has the run. */
   private void retry(Round round, Run failed) {
-    round.state.runs.remove(failed);
-    round.scan(
+    if (!round.state.runs.remove(failed)) {
+      round.takeBack(failed);
+    }
+    if (!covers(round, failed)) {
+      forgetOnceGone(round, failed);
+      return;
+    }
+    round.find(
         source,
-        List.of(source.queryAt(failed.key())),
+        failed,
         limit,
         row -> {
-          if (!TupleSource.digest(row).equals(failed.digest())) {
-            return true;
+          if (row == null) {
+            forgetOnceGone(round, failed);
+            return;
           }
           if (failed.failures() < attempts) {
-            start(round, row, failed);
+            var _ =
+                start(
+                    round,
+                    row,
+                    failed.series().name().isEmpty() ? null : failed,
+                    failed.failures());
           } else {
             round.move(source, row, 1, deadLetters);
             round.state.removed++;
@@ -117,68 +178,87 @@ record StandingConsumer(
                 "a tuple of key '%s' is moved to '%s' after %d attempts"
                     .formatted(row.getKey(), deadLetters, failed.failures()));
           }
-          return false;
+          round.finish(0);
         });
   }
 
-  /** The read began after the finished runs had ended, so none of their tuples is seen again. */
-  private void startMore(Round round) {
-    var runs = round.state.runs;
-    var assigned = new HashMap<String, Long>();
-    runs.forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
-    round.setAside.all().forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
-    long[] keyBytes = {keyBytes(round)};
-    BooleanSupplier hasRoom =
-        () -> runs.size() < limit && keyBytes[0] < MAX_KEY_BYTES && round.hasRoom();
-    round.scan(
-        source,
-        List.of(source.query()),
-        limit,
-        row -> {
-          var digest = TupleSource.digest(row);
-          long free =
-              round.failedMoves.contains(digest)
-                  ? 0
-                  : row.getCount() - assigned.getOrDefault(digest, 0L);
-          for (; free > 0 && hasRoom.getAsBoolean(); free--) {
-            keyBytes[0] += TriggerState.keyBytes(row.getKey());
-            start(round, row, null);
+  /** A later definition may match the tuple again, and must then know of its deeds. */
+  private void forgetOnceGone(Round round, Run run) {
+    if (!run.hasDeeds()) {
+      round.finish(0);
+      return;
+    }
+    Consumer<Boolean> finish =
+        mayExist -> {
+          if (mayExist) {
+            long later = round.nowMillis + WorkflowTimings.FAILED_MOVE_MILLIS;
+            round.setAsideIfRoom(run.awaitingRetry(run.failures(), later));
           }
-          return hasRoom.getAsBoolean();
-        },
-        () -> {
-          if (hasRoom.getAsBoolean() && !isCaughtUp(round)) {
-            round.state.caughtUpWith = round.origin;
-            round.state.caughtUpMillis = round.nowMillis;
-          }
-        });
+          round.finish(0);
+        };
+    var all = TupleSource.allOf(channelOf(round, run));
+    round.ifGranted(
+        all,
+        () -> round.find(all, run, limit, row -> finish.accept(row != null)),
+        () -> finish.accept(true));
+  }
+
+  /** The read begins after the finished runs have ended, so none of their tuples is seen again. */
+  private static final class FreePlaces implements Backlog.Places {
+    private final StandingConsumer consumer;
+    private final Round round;
+    private final Map<String, Long> assigned = new HashMap<>();
+    private long keyBytes;
+
+    FreePlaces(StandingConsumer consumer, Round round) {
+      this.consumer = consumer;
+      this.round = round;
+      this.keyBytes = keyBytes(round);
+      Stream.concat(round.state.runs.stream(), round.setAside.all().stream())
+          .filter(run -> consumer.covers(round, run))
+          .forEach(run -> assigned.merge(run.digest(), 1L, Long::sum));
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return round.state.runs.size() < consumer.limit
+          && keyBytes < MAX_KEY_BYTES
+          && round.hasRoom();
+    }
+
+    @Override
+    public boolean wants(Row row, String digest) {
+      return row.getCount() > assigned.getOrDefault(digest, 0L) && !round.skipped.contains(digest);
+    }
+
+    @Override
+    public void serve(Row row, String digest) {
+      while (wants(row, digest) && hasRoom()) {
+        keyBytes += consumer.start(round, row, null, 0).keyBytes();
+        assigned.merge(digest, 1L, Long::sum);
+      }
+    }
   }
 
   /**
-   * After a restore, a tuple may come from the backup until the consumer has once caught up. Its
-   * run then counts as due before the restore, so it pauses before its first deed.
+   * @param earlier the attempt whose series it goes on with, if any
    */
-  private static long dueMillis(Round round) {
-    return isCaughtUp(round) ? round.nowMillis : round.state.caughtUpMillis;
-  }
-
-  private static boolean isCaughtUp(Round round) {
-    return round.state.caughtUpWith.equals(round.origin);
-  }
-
-  private void start(Round round, Row row, @Nullable Run earlier) {
+  private Run start(Round round, Row row, @Nullable Run earlier, int failures) {
     var random = round.randomId();
-    var continued = earlier == null || earlier.series().isEmpty() ? null : earlier;
-    var run =
-        new Run(
-            round.name() + "#" + random,
+    var id = round.name() + "#" + random;
+    var channel =
+        source.ownerFor(round.namespace()).stored(Limits.channel(source.channel(), row.getKey()));
+    var series =
+        new Run.Series(
+            earlier == null ? random : earlier.series().name(),
             row.getKey(),
             TupleSource.digest(row),
-            continued == null ? random : continued.series(),
-            earlier == null ? 0 : earlier.failures(),
-            continued == null ? dueMillis(round) : continued.scheduledMillis(),
-            0,
-            continued == null ? SentKeys.getDefaultInstance() : continued.sentKeys());
+            channel.getName(),
+            earlier == null ? round.definition.trustedIn() : earlier.series().trustedIn());
+    var run =
+        earlier == null
+            ? new Run(id, series, failures, dueMillis(round), 0, SentKeys.getDefaultInstance())
+            : new Run(id, series, failures, earlier.scheduledMillis(), 0, earlier.deeds());
     round.state.runs.add(run);
     var input =
         keyField == null
@@ -187,9 +267,17 @@ record StandingConsumer(
                 .with(keyField, row.getKey())
                 .json()
                 .withScale();
-    var channel =
-        source.ownerFor(round.namespace()).stored(Limits.channel(source.channel(), row.getKey()));
-    var take = Patterns.exactly(channel, row.getTuple());
-    round.startAfterCommit(run, type, input, take);
+    round.startAfterCommit(run, type, input, Patterns.exactly(channel, row.getTuple()));
+    return run;
+  }
+
+  /**
+   * A restore by an earlier release marks the runs that were due before it. Those of a consumer
+   * that had not caught up by the upgrade count as such, until an operator has resumed it.
+   */
+  private static long dueMillis(Round round) {
+    boolean isBehind =
+        round.definition.trustedIn().isEmpty() && !round.state.caughtUpWith.equals(round.origin);
+    return isBehind ? round.state.caughtUpMillis : round.nowMillis;
   }
 }

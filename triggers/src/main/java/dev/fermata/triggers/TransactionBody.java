@@ -17,12 +17,14 @@ final class TransactionBody {
     return add("take", channel, new JsonObject().with("match", match.json()));
   }
 
-  TransactionBody takeAny(ChannelId channel, long count) {
-    return add("take", channel, new JsonObject().with("count", count));
-  }
-
-  TransactionBody takeExactly(ChannelId channel, Json tuple, long count) {
-    return add("take", channel, new JsonObject().with("exactly", tuple).with("count", count));
+  /**
+   * Takes one copy. Takes come before puts, so one that this transaction puts is left out instead.
+   */
+  TransactionBody remove(ChannelId channel, Json tuple) {
+    var put = on(channel, new JsonObject().with("tuple", tuple).with("count", 1));
+    return operations.getOrDefault("put", new ArrayList<>()).remove(put)
+        ? this
+        : add("take", channel, new JsonObject().with("exactly", tuple));
   }
 
   TransactionBody takeExactly(TupleSource source, String key, Json tuple, long count) {
@@ -52,8 +54,11 @@ final class TransactionBody {
   }
 
   private TransactionBody add(String verb, ChannelId channel, JsonObject operation) {
-    operation.with("channel", channel.getName()).with("key", channel.getKey());
-    operations.computeIfAbsent(verb, _ -> new ArrayList<>()).add(operation.json());
+    operations.computeIfAbsent(verb, _ -> new ArrayList<>()).add(on(channel, operation));
     return this;
+  }
+
+  private static Json on(ChannelId channel, JsonObject operation) {
+    return operation.with("channel", channel.getName()).with("key", channel.getKey()).json();
   }
 }

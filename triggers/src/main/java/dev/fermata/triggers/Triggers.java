@@ -1,7 +1,8 @@
 package dev.fermata.triggers;
 
-import static java.util.Comparator.comparing;
+import static dev.fermata.triggers.TriggerListing.describe;
 
+import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
@@ -14,13 +15,13 @@ import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.triggers.TriggerState.Run;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,6 @@ public final class Triggers {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
   public static final int MAX_SPEC_BYTES = 4 << 10;
-  private static final int MAX_IDS_SHOWN = 5;
 
   /** Each has a cron expression, so this many still fit in a tuple. */
   private static final int MAX_ERAS = 100;
@@ -44,22 +44,30 @@ public final class Triggers {
 
   private final ClientService client;
   private final Loop loop;
-
+  private final AgreedClock clock;
+  private final Supplier<String> clusterId;
   private final Namespace namespace;
 
   /** Those of the default namespace. */
-  public Triggers(ClientService client, Loop loop) {
-    this(client, loop, Namespace.DEFAULT);
+  public Triggers(ClientService client, Loop loop, AgreedClock clock, Supplier<String> clusterId) {
+    this(client, loop, clock, clusterId, Namespace.DEFAULT);
   }
 
-  private Triggers(ClientService client, Loop loop, Namespace namespace) {
+  private Triggers(
+      ClientService client,
+      Loop loop,
+      AgreedClock clock,
+      Supplier<String> clusterId,
+      Namespace namespace) {
     this.client = client;
     this.loop = loop;
+    this.clock = clock;
+    this.clusterId = clusterId;
     this.namespace = namespace;
   }
 
   public Triggers in(Namespace other) {
-    return new Triggers(client, loop, other);
+    return new Triggers(client, loop, clock, clusterId, other);
   }
 
   /**
@@ -143,38 +151,49 @@ public final class Triggers {
       @Nullable Definition old,
       Consumer<Outcome<Json>> then) {
     var name = fence.name();
-    boolean paused = old != null && old.paused();
-    var next = new Definition(name, session.randomId(), spec, paused, loop.wallMillis(), List.of());
-    var body = fence.transaction();
-    if (old == null) {
-      body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
-      var state = new TriggerState();
-      state.caughtUpMillis = next.sinceMillis();
-      body.put(TriggerState.channelOf(name), state.tuple(), 1);
-      body.put(Definition.ALL, next.tuple(), 1);
-      makeRoom(session, () -> commit(session, body, next, then), then);
-    } else if (old.spec().withScale().equals(spec.withScale())) {
+    if (old != null && !old.deleted() && old.spec().withScale().equals(spec.withScale())) {
       then.accept(new Outcome.Done<>(describe(old).json()));
-    } else if (!JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
-      var other = "'" + name + "' is another kind of trigger. Delete it first.";
-      then.accept(new Outcome.Refused<>(Why.CONFLICT, other));
-    } else {
-      replace(session, fence, old, spec, paused, then);
+      return;
     }
-  }
-
-  /** The limit is for all namespaces together, since one lane runs all triggers. */
-  private static void makeRoom(Session session, Runnable create, Consumer<Outcome<Json>> then) {
     Directory.findAll(
         session,
         all -> {
-          if (all.size() < MAX_TRIGGERS) {
-            Directory.enter(session, create);
+          var obstacle = Directory.obstacleTo(namespace, name, spec, old, all);
+          if (obstacle != null) {
+            then.accept(new Outcome.Refused<>(Why.CONFLICT, obstacle));
+          } else if (old == null) {
+            Directory.enter(
+                session, () -> now(session, now -> create(session, fence, spec, now, then)));
           } else {
-            var full = "A cluster may have " + MAX_TRIGGERS + " triggers at most.";
-            then.accept(new Outcome.Refused<>(Why.CONFLICT, full));
+            replace(
+                session, fence, old, spec, old.paused() && !old.deleted(), old.trustedIn(), then);
           }
         });
+  }
+
+  private void create(
+      Session session, TriggerFence fence, Json spec, long now, Consumer<Outcome<Json>> then) {
+    var name = fence.name();
+    var next =
+        new Definition(
+            name, session.randomId(), spec, false, now, List.of(), clusterId.get(), false);
+    var body = fence.transaction();
+    body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
+    body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
+    commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
+  }
+
+  /** A change is dated by the clocks that its controller goes by, and not by this node's. */
+  private void now(Session session, LongConsumer then) {
+    clock.read(
+        now ->
+            now.ifPresentOrElse(
+                then,
+                () ->
+                    session
+                        .failed()
+                        .accept(
+                            "No majority of the control group has told its clocks. Ask again.")));
   }
 
   /**
@@ -185,26 +204,44 @@ public final class Triggers {
   }
 
   public void setPaused(String name, boolean paused, Stamp stamp, Consumer<Outcome<Json>> then) {
+    change(name, stamp, _ -> paused, Definition::trustedIn, then);
+  }
+
+  /**
+   * Takes a restore's mark from a trigger, so that the runs which it begins from now on do not
+   * pause. One that an operator has paused stays paused.
+   */
+  public void resumeAfterRestore(String name, Stamp stamp, Consumer<Outcome<Json>> then) {
+    change(name, stamp, Definition::paused, _ -> clusterId.get(), then);
+  }
+
+  private void change(
+      String name,
+      Stamp stamp,
+      Predicate<Definition> paused,
+      Function<Definition, String> trustedIn,
+      Consumer<Outcome<Json>> then) {
     var fence = new TriggerFence(name, stamp);
     edit(
         fence,
         then,
         (session, old) -> {
-          if (old == null) {
+          if (old == null || old.deleted()) {
             then.accept(
                 new Outcome.Refused<>(Why.NOT_FOUND, "There is no trigger '" + name + "'."));
-          } else if (old.paused() == paused) {
+          } else if (old.paused() == paused.test(old)
+              && old.trustedIn().equals(trustedIn.apply(old))) {
             then.accept(new Outcome.Done<>(describe(old).json()));
           } else {
-            replace(session, fence, old, old.spec(), paused, then);
+            replace(session, fence, old, old.spec(), paused.test(old), trustedIn.apply(old), then);
           }
         });
   }
 
   /**
    * The workflows that it has decided to start go on. A home lets in only a run that its trigger
-   * still lists, so the trigger is paused until all have started. Answers with whether there was
-   * such a trigger.
+   * still lists, so the trigger is paused until all have started. A consumer is only hidden while
+   * its tuples may have deeds. Answers with whether there was such a trigger.
    */
   public void delete(String name, Consumer<Outcome<Json>> then) {
     delete(name, Stamps.NONE, then);
@@ -217,7 +254,7 @@ public final class Triggers {
         fence,
         then,
         (session, old) -> {
-          if (old == null) {
+          if (old == null || old.deleted()) {
             fence.whetherDeleted(session, it -> then.accept(deleted(it)));
           } else if (old.paused()) {
             deleteOnceStarted(session, fence, old, deadline, then);
@@ -234,14 +271,13 @@ public final class Triggers {
       Definition old,
       long deadline,
       Consumer<Outcome<Json>> then) {
-    long now = loop.wallMillis();
-    findOwedEras(
+    revise(
         session,
         old,
         old.spec(),
-        now,
-        eras -> {
-          var paused = new Definition(old.name(), session.randomId(), old.spec(), true, now, eras);
+        true,
+        old.trustedIn(),
+        paused -> {
           var body = fence.transaction().take(Definition.ALL, old.match());
           commit(
               session,
@@ -259,7 +295,6 @@ public final class Triggers {
       Consumer<Outcome<Json>> then) {
     var channel = TriggerState.channelOf(paused.name());
     var body = fence.deletion().take(Definition.ALL, paused.match());
-    body.take(channel, new JsonObject());
     Runnable delete = () -> commit(session, body, () -> then.accept(deleted(true)), then);
     Runnable later =
         () -> {
@@ -280,9 +315,11 @@ public final class Triggers {
         row -> {
           var state = TriggerState.parse(row.getTuple());
           state.runs.stream().filter(Run::isOpen).forEach(open::add);
-          if (state.setAside > 0) {
-            // A trigger that is paused does not change these.
-            body.takeAny(SetAsideRuns.channelOf(paused.name()), state.setAside);
+          // A trigger that is paused gains no run.
+          if (state.mayHaveTuplesWithDeeds()) {
+            body.put(Definition.ALL, paused.asDeleted(session.randomId()).tuple(), 1);
+          } else {
+            body.take(channel, new JsonObject());
           }
           return false;
         },
@@ -313,55 +350,7 @@ public final class Triggers {
 
   /** All triggers by name, with their progress, from one snapshot. */
   public void list(Consumer<Outcome<Json>> then) {
-    var definitions = new ArrayList<Definition>();
-    var progress = new HashMap<String, TriggerState>();
-    List<Query> queries = List.of(Definition.queryAll(), Patterns.everyKeyOf(TriggerState.CHANNEL));
-    session(then)
-        .scan(
-            queries,
-            MAX_TRIGGERS,
-            row -> {
-              if (row.getKey().isEmpty()) {
-                Definition.parse(row.getTuple()).ifPresent(definitions::add);
-              } else {
-                progress.put(row.getKey(), TriggerState.parse(row.getTuple()));
-              }
-              return definitions.size() + progress.size() < 4 * MAX_TRIGGERS;
-            },
-            () -> then.accept(new Outcome.Done<>(describe(definitions, progress))));
-  }
-
-  private Json describe(List<Definition> definitions, Map<String, TriggerState> progress) {
-    var items =
-        definitions.stream()
-            .sorted(comparing(Definition::name))
-            .map(it -> describe(it, progress.getOrDefault(it.name(), new TriggerState())))
-            .toList();
-    return new JsonObject().with("triggers", new Json.Items(items)).json();
-  }
-
-  private Json describe(Definition definition, TriggerState state) {
-    var open = state.runs.stream().filter(Run::isOpen).map(Run::id).toList();
-    var json = describe(definition);
-    json.fields().putAll(state.counts().fields());
-    if (!definition.paused() && TriggerSpec.parse(definition.spec()) instanceof Schedule schedule) {
-      long next = schedule.next(definition, state, loop.wallMillis());
-      if (next != Timetable.NEVER) {
-        json.with("next", Instant.ofEpochMilli(next).toString());
-      }
-    }
-    var shown = open.stream().limit(MAX_IDS_SHOWN).<Json>map(Json.Text::new).toList();
-    return json.with("running", open.size())
-        .with("retrying", state.runs.size() - open.size())
-        .with("workflows", new Json.Items(shown))
-        .json();
-  }
-
-  private static JsonObject describe(Definition definition) {
-    return new JsonObject()
-        .with("name", definition.name())
-        .with("spec", definition.spec())
-        .with("paused", definition.paused());
+    TriggerListing.read(session(then), json -> then.accept(new Outcome.Done<>(json)));
   }
 
   private void edit(TriggerFence fence, Consumer<Outcome<Json>> then, Edit edit) {
@@ -397,42 +386,56 @@ public final class Triggers {
       Definition old,
       Json spec,
       boolean paused,
+      String trustedIn,
       Consumer<Outcome<Json>> then) {
-    long now = loop.wallMillis();
-    Consumer<List<Era>> write =
-        eras -> {
+    Consumer<Definition> write =
+        next -> {
           // The pause of a delete is never refused, so it may have left one more.
-          if (eras.size() > (old.paused() ? MAX_ERAS + 1 : MAX_ERAS)) {
+          if (next.eras().size() > (old.paused() ? MAX_ERAS + 1 : MAX_ERAS)) {
             var behind =
                 "'%s' still owes times from before %d changes. Let it catch up, or delete it."
                     .formatted(old.name(), MAX_ERAS);
             then.accept(new Outcome.Refused<>(Why.CONFLICT, behind));
             return;
           }
-          var next = new Definition(old.name(), session.randomId(), spec, paused, now, eras);
           var body = fence.transaction().take(Definition.ALL, old.match());
           commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
         };
-    findOwedEras(session, old, spec, now, write);
+    revise(session, old, spec, paused, trustedIn, write);
   }
 
-  /** Finds the timetables that still owe times, if a trigger gets this spec or is paused now. */
-  private void findOwedEras(
-      Session session, Definition old, Json spec, long now, Consumer<List<Era>> then) {
-    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
+  /**
+   * Makes the next revision. Only a schedule's needs the time, and the timetables that owe times.
+   */
+  private void revise(
+      Session session,
+      Definition old,
+      Json spec,
+      boolean paused,
+      String trustedIn,
+      Consumer<Definition> then) {
     var eras = new ArrayList<Era>();
-    if (TriggerSpec.parse(spec) instanceof Schedule) {
-      session.scan(
-          List.of(query.build()),
-          1,
-          row -> {
-            eras.addAll(Schedule.erasAfter(old, TriggerState.parse(row.getTuple()), now));
-            return false;
-          },
-          () -> then.accept(eras));
-    } else {
-      then.accept(eras);
+    LongConsumer since =
+        millis ->
+            then.accept(
+                new Definition(
+                    old.name(), session.randomId(), spec, paused, millis, eras, trustedIn, false));
+    if (!(TriggerSpec.parse(spec) instanceof Schedule)) {
+      since.accept(old.sinceMillis());
+      return;
     }
+    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(old.name())));
+    now(
+        session,
+        now ->
+            session.scan(
+                List.of(query.build()),
+                1,
+                row -> {
+                  eras.addAll(Schedule.erasAfter(old, TriggerState.parse(row.getTuple()), now));
+                  return false;
+                },
+                () -> since.accept(now)));
   }
 
   private static void commit(

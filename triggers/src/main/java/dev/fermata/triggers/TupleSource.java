@@ -33,6 +33,12 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
         !spec.has("key"));
   }
 
+  /** All tuples of the channel with this stored name. */
+  static TupleSource allOf(String storedChannel) {
+    var local = Limits.channel(Namespace.localName(storedChannel), "");
+    return new TupleSource(Namespace.of(storedChannel), Patterns.any(local), true);
+  }
+
   /** Identifies a tuple under its key, whatever its count. */
   static String digest(Row row) {
     var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
@@ -51,6 +57,19 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
 
   String channel() {
     return pattern.getChannel().getName();
+  }
+
+  String storedChannel(Namespace user) {
+    return ownerFor(user).stored(channel());
+  }
+
+  /** Whether some tuples of the one are surely the other's too. */
+  boolean overlaps(TupleSource other, Namespace user) {
+    var own = pattern.getConditionsList();
+    var others = other.pattern.getConditionsList();
+    return storedChannel(user).equals(other.storedChannel(user))
+        && (everyKey || other.covers(pattern.getChannel().getKey()))
+        && (own.containsAll(others) || others.containsAll(own));
   }
 
   Query query() {

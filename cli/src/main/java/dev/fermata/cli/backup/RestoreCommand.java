@@ -33,7 +33,8 @@ public final class RestoreCommand implements Callable<Integer> {
   static final String PAUSES =
       "Its workflows pause before their next deed, which the old cluster may have made. See them"
           + " with 'fermata list --reason restored', and let them go on with"
-          + " 'fermata resume --all --reason restored'.";
+          + " 'fermata resume --all --reason restored'. So do the new runs of each schedule and consumer, until"
+          + " 'fermata triggers --resume NAME --reason restored'.";
 
   @Parameters(
       paramLabel = "FILE_OR_URL",

@@ -25,6 +25,14 @@ public final class TriggersCommand implements Callable<Integer> {
   private @Nullable String resume;
 
   @Option(
+      names = "--reason",
+      paramLabel = "restored",
+      description =
+          "With --resume: ends no pause, but lets the new runs of a trigger from a backup make their"
+              + " deeds. First take the tuples that the old cluster has consumed.")
+  private @Nullable String reason;
+
+  @Option(
       names = "--delete",
       paramLabel = "NAME",
       description = "Deletes a trigger. Workflows that it has started keep running.")
@@ -35,11 +43,17 @@ public final class TriggersCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    if (reason != null && (resume == null || !reason.equals("restored"))) {
+      throw new IllegalArgumentException(
+          "The only use of --reason is --resume NAME --reason restored.");
+    }
     try (var client = cluster.connect()) {
       if (pause != null) {
         client.admin().setTriggerPaused(pause, true);
       }
-      if (resume != null) {
+      if (resume != null && reason != null) {
+        client.admin().resumeRestoredTrigger(resume);
+      } else if (resume != null) {
         client.admin().setTriggerPaused(resume, false);
       }
       if (delete != null && !client.admin().deleteTrigger(delete)) {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     description = {
       "Lets paused workflows run again, on the program that they have. One whose trouble is still"
           + " there is paused again. To give it a fix, use 'fermata migrate'.",
-      "One that is paused as restored, key-expired or id-taken may then repeat a deed. So --all"
+      "One that is paused as restored, key-expired, already-sent or id-taken may then repeat a deed. So --all"
           + " leaves those out, unless that is the --reason.",
       "It fails if one that was named has ended."
     },
@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 public final class ResumeCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
   private static final Set<String> MAY_REPEAT_A_DEED =
-      Set.of("restored", "key-expired", "id-taken");
+      Set.of("restored", "key-expired", "already-sent", "id-taken");
   private static final String CONFLICT = "conflict";
 
   /**

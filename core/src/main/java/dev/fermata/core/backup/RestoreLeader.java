@@ -26,6 +26,7 @@ public final class RestoreLeader implements Server {
 
   private final RestoreProgress progress;
   private final Log<Command, Object> log;
+  private final Router router;
   private final Loop loop;
   private final Loop.Timer ticker;
   private boolean closed;
@@ -35,6 +36,7 @@ public final class RestoreLeader implements Server {
       RestoreProgress progress, Log<Command, Object> log, Router router, Loop loop, Runnable open) {
     this.progress = progress;
     this.log = log;
+    this.router = router;
     this.loop = loop;
     this.ticker =
         loop.every(
@@ -95,6 +97,9 @@ public final class RestoreLeader implements Server {
       clearSome(() -> load(piece, reply));
     } else {
       var command = Command.newBuilder().setRestore(piece);
+      if (piece.getLast()) {
+        command.getRestoreBuilder().setRestoredInto(router.view().getCluster());
+      }
       if (piece.getLast() && !piece.getLastState()) {
         command.getRestoreBuilder().setRestoredWallMillis(Math.max(1, loop.wallMillis()));
       }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The latest wall time that the clocks of a majority of the control group have reached.
@@ -47,6 +48,29 @@ public final class AgreedClock {
     readings.put(node, new Reading(wallMillis, loop.millis()));
   }
 
+  /**
+   * Asks for the clocks, and calls back with {@link #millis}. It waits a while for all voters,
+   * since the first majority may include a slow clock.
+   */
+  public void read(Consumer<OptionalLong> then) {
+    refresh();
+    awaitReadings(loop.millis(), then);
+  }
+
+  private void awaitReadings(long askedAtMillis, Consumer<OptionalLong> then) {
+    boolean haveAll =
+        voters().stream()
+            .filter(voter -> !isSelf(voter))
+            .map(readings::get)
+            .allMatch(it -> it != null && it.receivedAtMillis() >= askedAtMillis);
+    long waited = loop.millis() - askedAtMillis;
+    if (haveAll || waited >= loop.timings().workflow().triggerPollMillis) {
+      then.accept(millis());
+    } else {
+      loop.after(Math.max(1, waited / 2), () -> awaitReadings(askedAtMillis, then));
+    }
+  }
+
   /** Empty until a majority has answered lately. */
   public OptionalLong millis() {
     var voters = voters();
@@ -78,6 +102,7 @@ public final class AgreedClock {
   }
 
   private List<String> voters() {
-    return router.view().getGroups(Groups.CONTROL).getWantedList();
+    var view = router.view();
+    return view.getGroupsCount() == 0 ? List.of() : view.getGroups(Groups.CONTROL).getWantedList();
   }
 }

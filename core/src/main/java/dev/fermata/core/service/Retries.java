@@ -165,4 +165,9 @@ public final class Retries {
   private static long orDefault(long millis, Duration otherwise) {
     return millis <= 0 ? otherwise.toMillis() : Math.min(millis, MAX_DELAY_MILLIS);
   }
+
+  /** Whether a service may have acted, though it refused with this status. */
+  public static boolean mayFollowAction(int status) {
+    return leavesOutcomeUnknown(status) || status == 302 || status == 303;
+  }
 }

@@ -307,9 +307,7 @@ public final class Shard implements StateMachine<Command, Object> {
     if (piece.getLast()) {
       space.dropAttempts();
       home.dropAttempts();
-      if (piece.getRestoredWallMillis() != 0) {
-        home.markRestored(piece.getRestoredWallMillis(), piece.getWaivedList());
-      }
+      home.restored(piece);
     }
   }
 

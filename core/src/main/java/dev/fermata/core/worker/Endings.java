@@ -11,7 +11,10 @@ final class Endings {
   static final Ending OVERFLOW =
       failure("overflow", "A tuple would be counted more than 2^53 times.");
 
-  static final Ending RESERVED = failure(Program.RESERVED, "Others have reserved what it takes.");
+  static final Ending RESERVED =
+      failure(Program.RESERVED, "Others have reserved what it takes.").toBuilder()
+          .setCause(Ending.Cause.COPIES_RESERVED)
+          .build();
 
   static final Ending TOO_LARGE =
       failure("too-large", "What it staged or asked in one step is over 14 MiB.");

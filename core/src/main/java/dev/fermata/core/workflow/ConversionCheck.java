@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.CallFacts;
+import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationQuestion;
@@ -83,7 +84,7 @@ public final class ConversionCheck {
     }
     var pause = execution.run(question.getWallMillis(), () -> journal.expected() == null);
     var ending = pause instanceof Pause.Aborted(var it) ? it : null;
-    if (ending != null && ending.getReason().equals(Stop.DIVERGED)) {
+    if (ending != null && ending.getCause() == Ending.Cause.DIVERGED) {
       return Optional.of(ending.getDetail().split("\\s*Nothing was committed", 2)[0]);
     } else if (journal.expected() == null) {
       return Optional.empty();

@@ -51,7 +51,7 @@ public final class Program {
   public static final String READ_ONLY_CONSUMER = "A read-only workflow cannot consume tuples.";
 
   /** The detail of the ending of a consumer's workflow that has lost its tuple. */
-  public static final String TUPLE_TAKEN = "Something else has taken its tuple.";
+  static final String TUPLE_TAKEN = "Something else has taken its tuple.";
 
   /** The reason of a workflow that could take only what others have reserved. */
   public static final String RESERVED = "reserved";

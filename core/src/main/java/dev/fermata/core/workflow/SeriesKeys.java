@@ -18,7 +18,7 @@ import javax.crypto.spec.SecretKeySpec;
  * key. Since that is one to one, two calls of an attempt never share one, however a rewind has
  * moved them.
  */
-final class SeriesKeys {
+public final class SeriesKeys {
   private SeriesKeys() {}
 
   /** What keys are derived from: the workflow's secret, for all but a consumer's. */
@@ -48,12 +48,16 @@ final class SeriesKeys {
         || start.getRun().getSeries().isEmpty()) {
       return intent;
     }
-    var shared = crypt(Cipher.DECRYPT_MODE, start, intent.getCall());
     boolean isFirstAttempt = start.getRun().getSeries().equals(start.getWorkflow());
     return intent.toBuilder()
-        .setIdempotencyKey(IdempotencyKeys.of(shared))
+        .setIdempotencyKey(idempotencyKeyOf(start, intent.getCall()))
         .setSharedKey(!isFirstAttempt)
         .build();
+  }
+
+  /** That of a consumer's deed, unless it has a business key. */
+  public static String idempotencyKeyOf(Start start, ByteString call) {
+    return IdempotencyKeys.of(crypt(Cipher.DECRYPT_MODE, start, call));
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // A key is one block, and equal ones must stay equal.

@@ -33,7 +33,7 @@ final class TriggerRoutes {
             ADMIN,
             DELETE,
             "/v1/admin/trigger-pauses/{name}",
-            stamping.of((it, stamp) -> setPaused(it, false, stamp))));
+            stamping.of(this::resume)));
   }
 
   private void define(Exchange exchange, Stamp stamp) {
@@ -45,6 +45,18 @@ final class TriggerRoutes {
 
   private void delete(Exchange exchange, Stamp stamp) {
     exchange.tenant().triggers().delete(exchange.subject(), stamp, answer(exchange));
+  }
+
+  private void resume(Exchange exchange, Stamp stamp) {
+    switch (exchange.parameter("reason")) {
+      case null -> setPaused(exchange, false, stamp);
+      case "restored" ->
+          exchange
+              .tenant()
+              .triggers()
+              .resumeAfterRestore(exchange.subject(), stamp, answer(exchange));
+      default -> throw new IllegalArgumentException("A trigger's only 'reason' is restored.");
+    }
   }
 
   private void setPaused(Exchange exchange, boolean paused, Stamp stamp) {

@@ -533,7 +533,12 @@ paths:
     delete:
       operationId: resumeTrigger
       summary: Resume a trigger. A schedule goes on from now
-      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      parameters:
+        - { $ref: '#/components/parameters/Stamp' }
+        - name: reason
+          in: query
+          description: Ends no pause, but lets the new runs of a trigger from a backup make their deeds unasked.
+          schema: { type: string, enum: [restored] }
       responses:
         '200': { $ref: '#/components/responses/Trigger' }
         default: { $ref: '#/components/responses/Problem' }
@@ -1290,7 +1295,8 @@ components:
         next: { type: string, description: A schedule's next time. }
         running: { type: integer }
         workflows: { type: array, items: { type: string }, description: The ids of the first five that run. }
-        setAside: { type: integer, description: "A consumer's workflows that were paused and have not ended. They take no place under its limit." }
+        setAside: { type: integer, description: "A consumer's workflows that were paused and have not ended, and tuples that it cannot serve now. They take no place under its limit." }
+        refused: { type: integer, format: int64, description: A consumer's runs that met a reservation and used up no attempt. }
         retrying: { type: integer, description: A consumer's tuples that wait for another attempt. }
         committed: { type: integer, format: int64 }
         failed: { type: integer, format: int64 }

@@ -37,12 +37,12 @@ function row(trigger, refresh) {
   ];
 }
 
-function summary({ spec, skipped, retrying, setAside, removed }) {
+function summary({ spec, skipped, retrying, refused, setAside, removed }) {
   if (spec.kind === 'schedule') {
     return ['Starts ', code(spec.type), ' at ', code(spec.cron), ` in ${spec.zone ?? 'UTC'}; ${skipped} skipped`];
   }
   if (spec.kind === 'consumer') {
-    return ['Starts ', code(spec.type), ' for each tuple on ', code(spec.channel), `; ${retrying} to retry, ${removed} dead`, setAside > 0 && `, ${setAside} set aside by a pause`];
+    return ['Starts ', code(spec.type), ' for each tuple on ', code(spec.channel), `; ${retrying} to retry, ${removed} dead`, setAside > 0 && `, ${setAside} set aside`, refused > 0 && `, ${refused} met a reservation`];
   }
   return ['Expires tuples on ', code(spec.channel), ' by ', code(spec.field), `; ${removed} so far`];
 }

@@ -1,12 +1,17 @@
 package dev.fermata.testkit.calls;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Fetch;
 import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Piece;
@@ -28,7 +33,7 @@ final class Bank {
   /** In place of a status: no connection, so nothing arrives. */
   static final int UNSENT = -2;
 
-  static final ByteString JAR = Program.pack(List.of(Banking.class, Cards.class));
+  static final ByteString JAR = Program.pack(List.of(Banking.class, Cards.class, Fulfilment.class));
 
   private static final int SHARDS = 2;
 
@@ -79,6 +84,11 @@ final class Bank {
     cluster.<Json>done(then -> cluster.lane().triggers().setPaused(trigger, paused, then));
   }
 
+  void resumeAfterRestore(String trigger) {
+    cluster.<Json>done(
+        then -> cluster.lane().triggers().resumeAfterRestore(trigger, Stamps.NONE, then));
+  }
+
   void put(String id, String channel, String tuple, int copies) {
     var put = "{'put': [{'channel': '%s', 'key': '', 'tuple': %s, 'count': %d}]}";
     var body = json(put.formatted(channel, tuple, copies));
@@ -116,6 +126,14 @@ final class Bank {
   void start(String id, String type, String order, String how) {
     var input = ByteString.copyFromUtf8("{\"how\":\"%s\",\"id\":\"%s\"}".formatted(how, order));
     cluster.<Status>done(then -> cluster.lane().clientService().start(id, type, input, "", then));
+  }
+
+  /** The only workflow that is paused. */
+  Status paused() {
+    var browse = Browse.newBuilder().setPaused(true).setLimit(100).build();
+    Page page = cluster.done(then -> cluster.lane().inspector().list(browse, then));
+    assertThat(page.workflows()).hasSize(1);
+    return cluster.status(page.workflows().getFirst().getWorkflow());
   }
 
   List<String> keys() {

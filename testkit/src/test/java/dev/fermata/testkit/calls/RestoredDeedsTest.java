@@ -174,7 +174,7 @@ class RestoredDeedsTest {
   }
 
   @Test
-  void soDoesTheRunOfEachTupleThatAConsumerHadYetToTakeAndOfNoLaterOne() {
+  void soDoesTheRunOfEachTupleThatAConsumerTakesUntilItIsResumed() {
     bank.cluster.latencyMillis = 600_000;
     bank.define("c", "{'kind': 'consumer', 'type': 'payLater', 'channel': 'jobs', 'limit': 2}");
     bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 5);
@@ -184,6 +184,7 @@ class RestoredDeedsTest {
     assertThat(pausedAsRestored()).hasSize(5);
     assertThat(bank.cluster.arrivals).as("the questions").hasSize(5);
 
+    bank.resumeAfterRestore("c");
     bank.put("later", "jobs", "{'id': 'o2', 'how': 'once'}", 1);
     bank.cluster.pass(ofMinutes(1));
     assertThat(bank.cluster.arrivals).hasSize(5 + 3);
@@ -191,15 +192,18 @@ class RestoredDeedsTest {
   }
 
   @Test
-  void soDoesTheRunOfEachTimeThatAScheduleHasMissedAndOfNoLaterOne() {
+  void soDoesTheRunOfEachTimeThatAScheduleStartsUntilItIsResumed() {
     bank.define(
         "s",
         "{'kind': 'schedule', 'type': 'pay', 'cron': '* * * * *', 'overlap': 'allow',"
             + " 'missed': 'all', 'input': {'id': 'o1', 'how': 'once'}}");
     restoreAfter(ofMinutes(3).plusSeconds(10));
     assertThat(pausedAsRestored()).hasSize(3);
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(pausedAsRestored()).as("this clock may be behind the old cluster's").hasSize(4);
     assertThat(bank.cluster.arrivals).isEmpty();
 
+    bank.resumeAfterRestore("s");
     bank.cluster.pass(ofMinutes(1));
     assertThat(bank.cluster.arrivals).hasSize(1);
   }
@@ -233,9 +237,10 @@ class RestoredDeedsTest {
   }
 
   @Test
-  void aRestoreThatAConsumerHasCaughtUpWithPausesNothingAfterAPlannedMove() {
+  void aRestoreAfterWhichAConsumerWasResumedPausesNothingAfterAPlannedMove() {
     bank.define("c", "{'kind': 'consumer', 'type': 'payLater', 'channel': 'jobs', 'limit': 1}");
     restoreAfter(ofMinutes(1));
+    bank.resumeAfterRestore("c");
     bank.put("backlog", "jobs", "{'id': 'o1', 'how': 'once'}", 3);
     bank.cluster.pass(ofSeconds(2));
     bank = bank.restoredAfter(ofMinutes(1), true);
@@ -243,6 +248,46 @@ class RestoredDeedsTest {
 
     assertThat(pausedAsRestored()).isEmpty();
     assertThat(bank.cluster.arrivals).hasSize(3 * 3);
+  }
+
+  @Test
+  void aSecondRestoreMarksAResumedTriggerAgain() {
+    bank.define("c", "{'kind': 'consumer', 'type': 'wire', 'channel': 'jobs'}");
+    restoreAfter(ofMinutes(1));
+    bank.resumeAfterRestore("c");
+    restoreAfter(ofMinutes(1));
+    bank.put("again", "jobs", "{'id': 'o1'}", 1);
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(pausedAsRestored()).hasSize(1);
+    assertThat(bank.cluster.arrivals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"jobs, 1", "others, 0"})
+  void aRestoredWorkflowPausesBeforeItPutsWhatATriggerReads(String consumed, int payments) {
+    bank.define("c", "{'kind': 'consumer', 'type': 'wire', 'channel': '" + consumed + "'}");
+    bank.start("w", "invoiceLater", "o1", "");
+    restoreAfter(ofMinutes(1));
+    bank.resumeAfterRestore("c");
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(pausedAsRestored()).hasSize(payments);
+
+    pausedAsRestored().forEach(bank::resume);
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.cluster.arrivals).hasSize(2 * payments);
+  }
+
+  @Test
+  void theKeyOfAnUnsentAfterCommitCallAgesWhileItIsOnlyInABackup() {
+    bank.respond(UNSENT);
+    bank.start("w", "payAfterCommit", "o1", "keyed");
+    bank.cluster.pass(ofSeconds(1));
+    restoreAfter(ofDays(2));
+
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(bank.cluster.undelivered()).singleElement().asString().contains("forgotten its key");
   }
 
   /** The old cluster gave such a run another secret, so no service can recognise its deeds. */

@@ -114,6 +114,11 @@ class UnknownOutcomesTest {
     bank.define("c", "{'kind': 'consumer', 'type': 'ensurePaid', 'channel': 'jobs'}");
     bank.put("job", "jobs", "{'id': 'o1', 'how': '%s'}".formatted(how), 1);
     cluster.pass(ofSeconds(10));
+    if (how.equals("once")) {
+      assertThat(cluster.arrivals).hasSize(1);
+      bank.resume(bank.paused().getWorkflow());
+      cluster.pass(ofSeconds(2));
+    }
 
     var attempts = cluster.arrivals.stream().map(it -> it.post().workflow()).distinct().toList();
     assertThat(attempts).hasSize(2);

@@ -533,14 +533,59 @@ class TriggersTest {
   }
 
   @Test
-  void aConsumerSetsAsideNoMoreRunsThanItsDeleteCanTake() {
+  void aConsumerSetsAsideALimitedNumberOfRunsAndCanStillBeDeleted() {
     define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': 256}");
     put("jobs", "k".repeat(100), "{'name': 'big', 'seconds': 0}", 11_000);
     pass(Duration.ofSeconds(10));
     assertThat(List.of(shown("setAside"), shown("running"))).containsExactly("10000", "256");
 
     cluster.<Json>done(then -> cluster.lane().triggers().delete("t", then));
-    assertThat(rows("fermata.triggers.aside")).isEmpty();
+    Json all = cluster.done(then -> cluster.lane().triggers().list(then));
+    assertThat(all).isEqualTo(json("{'triggers': []}"));
+  }
+
+  @Test
+  void nothingIsLeftOfADeletedConsumerOnceItsRunsHaveEnded() {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs'}");
+    put("jobs", "a", "{'name': 'big', 'seconds': 0}", 50);
+    pass(Duration.ofSeconds(5));
+    cluster.<Json>done(then -> cluster.lane().triggers().delete("t", then));
+    for (var id : paused()) {
+      cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    }
+    pass(Duration.ofSeconds(5));
+
+    assertThat(tuples("jobs")).hasSize(50);
+    assertThat(Stream.of("", ".state", ".aside"))
+        .allMatch(it -> rows("fermata.triggers" + it).isEmpty());
+  }
+
+  @Test
+  void aTupleBehindALastingBacklogGetsItsTurn() {
+    for (int i = 0; i < 60; i++) {
+      put("jobs", "a", "{'name': 'j%03d', 'seconds': 2}".formatted(i), 1);
+      if (i == 10) {
+        define("{" + CONSUMER + ", 'limit': 1}");
+      } else if (i == 15) {
+        put("jobs", "a", "{'name': 'last', 'seconds': 0}", 1);
+      }
+      pass(Duration.ofSeconds(2));
+    }
+
+    assertThat(names()).contains("last");
+  }
+
+  @Test
+  void tuplesThatCannotBecomeDeadLettersGiveUpTheirPlaces() {
+    var tuple = "{'name': 'poison', 'seconds': 0}";
+    put("jobs.dead", "a", tuple, Limits.MAX_COPIES);
+    put("jobs", "a", tuple, 1);
+    define("{" + CONSUMER + ", 'attempts': 1, 'limit': 1}");
+    pass(Duration.ofSeconds(10));
+    put("jobs", "b", "{'name': 'fine', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(5));
+
+    assertThat(names()).containsExactly("fine");
   }
 
   private List<String> paused() {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
@@ -46,14 +49,21 @@ class SharedKeyLifetimeTest {
   }
 
   @Test
-  void aDeedThatNoAttemptHasSentIsNotHeldBack() {
+  void aDeedThatNoAttemptHasSentIsHeldBackOnlyUntilTheEarlierOneIsWaived() {
     consume("renewAnew", 2, 90);
+    assertThat(keys).hasSize(1);
+
+    var paused = Browse.newBuilder().setPaused(true).setLimit(1).build();
+    Page page = cluster.done(then -> cluster.lane().inspector().list(paused, then));
+    var waiver = Intervention.waive(page.workflows().getFirst().getWorkflow());
+    cluster.<Status>done(then -> cluster.lane().clientService().intervene(waiver, then));
+    cluster.scheduler().runFor(10_000);
 
     assertThat(keys).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test
-  void aKeyThatTheListHasNoRoomForExpiresToo() {
+  void aKeyAfterManyOthersExpiresToo() {
     consume("renewAfterManyDeeds", 2, 90);
 
     assertThat(keys)

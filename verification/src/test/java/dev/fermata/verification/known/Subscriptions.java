@@ -33,7 +33,7 @@ public final class Subscriptions {
   @Workflow
   public static Charged renewAfterManyDeeds(Flow flow, Renewal renewal) {
     for (int i = 0; i < MANY; i++) {
-      flow.call(RESERVE, new Attempt(flow.id()));
+      flow.call(RESERVE, new Attempt("part " + i));
     }
     return renew(flow, renewal);
   }

@@ -226,6 +226,22 @@ class StartOnceTest {
     assertThat(paid().size() - before).as("runs in a minute, with right clocks").isGreaterThan(9);
   }
 
+  @Test
+  void theTimesOfAPauseDoNotRunThoughANodeWithASlowClockResumesIt() {
+    define("* * * * * *");
+    fleet.scheduler.runFor(5_000);
+    this.<Json>done(then -> lane().triggers().setPaused("often", true, then));
+    fleet.scheduler.runFor(20_000);
+    int before = paid().size();
+
+    var slow = fleet.node(controlNode().equals("n1") ? "n2" : "n1");
+    slow.loops().forEach(loop -> loop.jumpWallClock(-30_000));
+    this.<Json>done(then -> slow.lane(1).triggers().setPaused("often", false, then));
+    fleet.scheduler.runFor(5_000);
+
+    assertThat(paid().size() - before).isBetween(3, 6);
+  }
+
   private void define(String cron) {
     var spec = "{'kind':'schedule','type':'pay','cron':'%s','input':{'key':'k','seconds':0}}";
     this.<Json>done(

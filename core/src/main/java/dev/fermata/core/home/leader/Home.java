@@ -9,6 +9,7 @@ import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.UndeliveredCalls;
+import dev.fermata.core.home.state.Withholding;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Store;
@@ -28,6 +29,7 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
@@ -207,9 +209,9 @@ public final class Home {
     attempts.forgetAll();
   }
 
-  /** Has each of its workflows wait for an operator before its next deed. */
-  public void markRestored(long wallMillis, List<String> waived) {
-    workflows.restores().add(wallMillis, waived);
+  /** Applies the last piece of a restore. */
+  public void restored(Piece last) {
+    workflows.restores().add(last);
   }
 
   static HomeResponse statusOf(WorkflowState workflow) {
@@ -318,7 +320,7 @@ public final class Home {
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
     var response = change.apply(workflow);
-    workflow.pauseIfWithheld();
+    workflow.pauseIfWithheld(time);
     noteWait(workflow, waitedFor, revision);
     if (!wasPaused && workflow.isPaused()) {
       workflow.calls().releaseVotes(time);
@@ -356,7 +358,10 @@ public final class Home {
   private HomeResponse append(WorkflowState workflow, Append append) {
     var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
     boolean fits = workflow.accepts(append) && !fence.stops(append, workflow);
-    var paused = fits ? workflows.restores().pauseInsteadOf(append, workflow) : null;
+    if (fits && append.getBindsDeeds()) {
+      workflow.bindDeeds();
+    }
+    var paused = fits ? Withholding.pauseInsteadOf(append, workflow, workflows.restores()) : null;
     if (paused != null) {
       workflow.pause(PauseWorkflow.newBuilder().setPaused(paused).build());
     } else if (fits) {
@@ -386,9 +391,7 @@ public final class Home {
     var sends =
         Sends.newBuilder()
             .setTrace(workflow.start().getTrace())
-            .addAllIntents(
-                workflow.reclaim(
-                    reclaim, time, service -> workflows.restores().stops(workflow, service)));
+            .addAllIntents(workflow.reclaim(reclaim, time, workflows.restores().markOf(workflow)));
     return HomeResponse.newBuilder().setSends(sends).build();
   }
 

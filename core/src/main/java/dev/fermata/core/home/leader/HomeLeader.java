@@ -61,6 +61,7 @@ public final class HomeLeader implements Home.Listener {
   private final MessageIntake messageIntake;
   private final CallDispatcher dispatcher;
   private final StartGuard startGuard;
+  private final AppendNotes appendNotes;
   private final List<LeaderTask> tasks;
 
   private boolean purging;
@@ -128,7 +129,10 @@ public final class HomeLeader implements Home.Listener {
 
     answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, replyCheck);
     messageIntake = new MessageIntake(home.workflows, homeLog, answerIntake, monitor);
-    startGuard = new StartGuard(home.workflows, new Starters(router, triggerRuns), homeLog, loop);
+    startGuard =
+        new StartGuard(
+            home.workflows, new Starters(router, triggerRuns), triggerRuns, homeLog, loop);
+    appendNotes = new AppendNotes(home.workflows, triggerRuns);
     tasks =
         List.of(
             longPolls,
@@ -139,6 +143,7 @@ public final class HomeLeader implements Home.Listener {
             dispatcher,
             new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
             startGuard,
+            appendNotes,
             new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
   }
 
@@ -179,11 +184,13 @@ public final class HomeLeader implements Home.Listener {
   }
 
   /**
-   * Puts the {@link StartGuard} in front of a shard's server. It must come before admission
-   * control, since a start must hold no permit while it waits for another shard.
+   * Puts the {@link StartGuard} and the {@link AppendNotes} in front of a shard's server. They must
+   * come before admission control, since a request must hold no permit while it waits for another
+   * shard.
    */
   public Server guarding(Server next) {
-    return (request, reply) -> startGuard.serve(request, reply, next);
+    Server noting = (request, reply) -> appendNotes.serve(request, reply, next);
+    return (request, reply) -> startGuard.serve(request, reply, noting);
   }
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {

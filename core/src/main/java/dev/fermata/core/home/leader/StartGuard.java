@@ -1,5 +1,8 @@
 package dev.fermata.core.home.leader;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.fermata.core.home.state.Pins.Pin;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -23,7 +27,8 @@ import java.util.function.Consumer;
  * <ol>
  *   <li>A start is let in only if its starter still lists it, when asked after the start arrived.
  *   <li>The start pins the workflow, so that its outcome is not purged.
- *   <li>The pin is removed once the starter no longer lists it, and no start of it is being let in.
+ *   <li>The pin is removed once the starter neither lists it nor has set it aside, and no start of
+ *       it is being let in.
  * </ol>
  *
  * <p>Invariant: a start that is let in finds the workflow, if an earlier one has created it.
@@ -33,6 +38,7 @@ final class StartGuard implements LeaderTask {
 
   private final WorkflowTable workflows;
   private final Starters starters;
+  private final TriggerRuns triggers;
   private final HomeLog homeLog;
   private final Loop loop;
 
@@ -40,13 +46,20 @@ final class StartGuard implements LeaderTask {
   private final Map<String, Integer> arriving = new HashMap<>();
 
   private boolean mayHavePins = true;
+  private boolean closed;
 
   /** When the next pass over the pins may begin. Never, while one is under way. */
   private long nextPassAt;
 
-  StartGuard(WorkflowTable workflows, Starters starters, HomeLog homeLog, Loop loop) {
+  StartGuard(
+      WorkflowTable workflows,
+      Starters starters,
+      TriggerRuns triggers,
+      HomeLog homeLog,
+      Loop loop) {
     this.workflows = workflows;
     this.starters = starters;
+    this.triggers = triggers;
     this.homeLog = homeLog;
     this.loop = loop;
   }
@@ -93,6 +106,7 @@ final class StartGuard implements LeaderTask {
 
   @Override
   public void close() {
+    closed = true;
     starters.close();
   }
 
@@ -109,7 +123,7 @@ final class StartGuard implements LeaderTask {
               struckOff.add(pin);
             }
             if (--unanswered[0] == 0) {
-              unpin(struckOff, page);
+              keepThoseSetAside(struckOff, () -> unpin(struckOff, page));
             }
           });
     }
@@ -125,6 +139,30 @@ final class StartGuard implements LeaderTask {
     }
     var workflow = workflows.find(pin.workflow());
     return workflow != null && workflow.hasEnded();
+  }
+
+  /** A run never returns to its trigger's list, so it cannot slip between the two reads. */
+  private void keepThoseSetAside(List<Pin> struckOff, Runnable then) {
+    var byTrigger =
+        struckOff.stream()
+            .filter(pin -> pin.starter().hasTrigger())
+            .collect(groupingBy(pin -> pin.starter().getTrigger(), TreeMap::new, toList()));
+    int[] unanswered = {byTrigger.size()};
+    byTrigger.forEach(
+        (trigger, pins) ->
+            triggers.readSetAside(
+                trigger,
+                pins.stream().map(Pin::workflow).toList(),
+                aside -> {
+                  pins.removeIf(pin -> aside.isPresent() && !aside.get().contains(pin.workflow()));
+                  struckOff.removeAll(pins);
+                  if (--unanswered[0] == 0 && !closed) {
+                    then.run();
+                  }
+                }));
+    if (byTrigger.isEmpty()) {
+      then.run();
+    }
   }
 
   private void unpin(List<Pin> struckOff, List<Pin> page) {

@@ -1,14 +1,21 @@
 package dev.fermata.core.home.leader;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Tells a home which runs a trigger has on its list. */
+/**
+ * Tells a home about triggers. Each method calls back with what was so at some moment after its
+ * call, or with nothing if that cannot be read now. All names are stored names.
+ */
 public interface TriggerRuns {
-  /**
-   * Calls back with their ids, as of some moment after this call, or with nothing if they cannot be
-   * read now.
-   */
+  /** The runs on a trigger's list, which are the only ones that may start. */
   void read(String trigger, Consumer<Optional<Set<String>>> then);
+
+  /** Those of these runs that it has taken off that list, and whose endings it still awaits. */
+  void readSetAside(String trigger, List<String> runs, Consumer<Optional<Set<String>>> then);
+
+  /** The channels from which any consumer or expiry takes. */
+  void readSources(Consumer<Optional<Set<String>>> then);
 }

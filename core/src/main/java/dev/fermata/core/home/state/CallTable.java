@@ -11,7 +11,6 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
-import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -51,7 +50,7 @@ public final class CallTable {
   final Participants participants;
 
   /** Null unless the workflow is a consumer's. */
-  final @Nullable KeyAges keyAges;
+  final @Nullable DeedHistory deeds;
 
   private final CallPages pages;
   private final CallQueue queue;
@@ -63,10 +62,12 @@ public final class CallTable {
     this.queue = queue;
     workflow = record.getStatus().getWorkflow();
     boolean consumes = !record.getStart().getRun().getSeries().isEmpty();
-    keyAges =
+    deeds =
         consumes || record.getStatus().hasSentKeys()
-            ? new KeyAges(
-                record.getStatus().getSentKeys(), record.getStart().getRun().getSentKeys())
+            ? new DeedHistory(
+                workflow,
+                record.getStatus().getSentKeys(),
+                record.getStart().getRun().getSentKeys())
             : null;
     participants = new Participants(this, pages);
     var stored = pages.read(record, queue);
@@ -312,9 +313,6 @@ public final class CallTable {
     }
     if (entry.kind != Intent.Kind.TIMER) {
       entry.delivery = newDelivery(intent);
-      if (keyAges != null && entry.isDeed() && !intent.getDetached()) {
-        entry.delivery.followEarlierRun(keyAges);
-      }
     }
     addInOrder(entry.isDetached() ? detached : open, entry);
     participants.add(entry);
@@ -343,7 +341,11 @@ public final class CallTable {
   }
 
   Delivery newDelivery(Intent intent) {
-    return new Delivery(queue, workflow, intent);
+    var delivery = new Delivery(queue, workflow, intent);
+    if (deeds != null && !intent.getQuestion() && !intent.getDetached()) {
+      delivery.askIn(deeds);
+    }
+    return delivery;
   }
 
   boolean hasNotice(ByteString call) {
@@ -401,8 +403,8 @@ public final class CallTable {
     invariant(open.remove(entry), "%s: a call is answered twice", workflow);
     answers.put(entry, answer);
     if (entry.delivery != null) {
-      if (keyAges != null && entry.isDeed()) {
-        entry.delivery.noteKey(keyAges);
+      if (deeds != null && entry.isDeed()) {
+        entry.delivery.noteIn(deeds, answer);
       }
       var delivery = entry.delivery;
       detach(delivery.close(answer, time), time);
@@ -486,26 +488,12 @@ public final class CallTable {
     }
   }
 
-  /** Why the workflow must pause, if one of its deeds waits for an operator. */
-  @Nullable Paused pause() {
-    for (var entry : open) {
-      var pause = entry.delivery == null ? null : entry.delivery.pause();
-      if (pause != null) {
-        return pause;
-      }
-    }
-    return null;
-  }
-
-  /** Sends the deeds that wait for an operator for this reason. */
-  void resume(String reason, long time) {
-    for (var entry : open) {
-      var pause = entry.delivery == null ? null : entry.delivery.pause();
-      if (pause != null && pause.getReason().equals(reason)) {
-        entry.delivery().resend(time);
-        changed(entry);
-      }
-    }
+  /** Whether an open call is being sent, or is about to be. */
+  boolean expectsAResponse() {
+    return open.stream()
+        .filter(entry -> entry.delivery != null)
+        .map(entry -> entry.delivery().stage())
+        .anyMatch(stage -> stage == Stage.WAITING || stage == Stage.SENDING);
   }
 
   private void evict(List<ByteString> calls) {

@@ -11,7 +11,6 @@ import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
-import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
@@ -258,7 +257,8 @@ final class Delivery {
 
   /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
   void send(Grant grant) {
-    if (withholding().isNeededFor(grant)) {
+    past = Withholding.withOtherCluster(intent, past, grant.mark());
+    if (Withholding.isNeeded(intent, past, grant)) {
       withhold(grant.time());
       return;
     }
@@ -277,18 +277,16 @@ final class Delivery {
 
   private void withhold(long time) {
     leaveQueue();
-    past = past.withError(withholding().cause()).outlastingRefusal(false);
+    past = past.withError(Withholding.describe(intent, past)).outlastingRefusal(false);
     enter(Stage.FAILED, time);
-    queue.listener.withheld(report());
+    if (!past.state().getOutOfTurn()) {
+      queue.listener.withheld(report());
+    }
   }
 
-  /** Why its workflow must pause, or null. */
-  @Nullable Paused pause() {
-    return stage != Stage.FAILED || detached ? null : withholding().pause();
-  }
-
-  private Withholding withholding() {
-    return new Withholding(intent, past);
+  /** Null unless it is a deed that a branch waits for, and that is withheld. */
+  Withholding.@Nullable Cause withheldFor() {
+    return stage != Stage.FAILED || detached ? null : Withholding.causeOf(intent, past);
   }
 
   /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
@@ -297,16 +295,33 @@ final class Delivery {
     waitUntil(time);
   }
 
-  /** Lets its key's lifetime run from a send by a consumer's earlier attempt, if there was one. */
-  void followEarlierRun(KeyAges ages) {
-    long wallMillis = ages.firstSent(idempotencyKey());
-    past = wallMillis == 0 ? past : past.sentByEarlierRunAt(wallMillis);
+  /** Learns what a consumer's earlier attempts mean for this deed. */
+  void askIn(DeedHistory deeds) {
+    past = deeds.ask(intent, idempotencyKey(), past);
   }
 
-  /** Tells a consumer's next attempt of its key, unless no attempt can have arrived. */
-  void noteKey(KeyAges ages) {
-    if (past.firstWallMillis() != 0 && (stage != Stage.WAITING || past.reliesOnKey(intent))) {
-      ages.note(idempotencyKey(), past.firstWallMillis());
+  /** Its workflow no longer owes any deed that came before it. */
+  void takeTurn(long time) {
+    past = past.outOfTurn(false).withError("");
+    waitUntil(time);
+  }
+
+  /** Tells a consumer's next attempt what has become of this deed, just before it is closed. */
+  void noteIn(DeedHistory deeds, Answer answer) {
+    boolean isOut = stage == Stage.SENDING || stage == Stage.ACCEPTED;
+    boolean givenUp =
+        answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
+    boolean refused =
+        answer.getKind() == Answer.Kind.FAILED
+            && !answer.getAfterUnknownOutcome()
+            && !Retries.mayFollowAction(answer.getStatus());
+    if (past.isInDoubt() || (givenUp ? isOut : !refused)) {
+      boolean withdrawn =
+          givenUp
+              && (past.state().getWithdrawnBefore() || (isOut && !intent.getOnCancel().isEmpty()));
+      deeds.mayHaveActed(intent, idempotencyKey(), past.firstWallMillis(), withdrawn);
+    } else {
+      deeds.didNothing(idempotencyKey());
     }
   }
 
@@ -340,6 +355,10 @@ final class Delivery {
   }
 
   void waitUntil(long time) {
+    if (Withholding.isNeededForEarlierAttempts(intent, past)) {
+      withhold(time);
+      return;
+    }
     leaveQueue();
     past = past.withoutRejectedToken();
     enter(Stage.WAITING, time);
@@ -400,7 +419,7 @@ final class Delivery {
       return Answers.of(call, Answer.Kind.LOST);
     }
     past = past.withUnknownOutcome();
-    if (withholding().isNeededFor(grant)) {
+    if (Withholding.isNeeded(intent, past, grant)) {
       withhold(grant.time());
     } else {
       assign(grant);

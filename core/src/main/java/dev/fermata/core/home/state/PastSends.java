@@ -69,7 +69,7 @@ record PastSends(DeliveryState state, long firstWallMillis) {
    * wall times, and must lead to the answers that they led to then.
    */
   boolean isInDoubt() {
-    return mayHaveArrived() && firstWallMillis != 0;
+    return state.getMadeBefore() || (mayHaveArrived() && firstWallMillis != 0);
   }
 
   PastSends sentAt(long wallMillis, Intent intent) {
@@ -80,9 +80,23 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return new PastSends(state.toBuilder().setSentByEarlierRun(true).build(), wallMillis);
   }
 
+  PastSends madeBefore(boolean withdrawn) {
+    return with(state.toBuilder().setMadeBefore(true).setWithdrawnBefore(withdrawn));
+  }
+
+  PastSends outOfTurn(boolean isOutOfTurn) {
+    return with(state.toBuilder().setOutOfTurn(isOutOfTurn));
+  }
+
+  /** Somebody else may have sent it, after this time and after its own attempts in vain. */
+  PastSends mayHaveArrivedSince(long wallMillis) {
+    return new PastSends(state, Math.max(wallMillis, firstWallMillis)).withUnknownOutcome();
+  }
+
   /** An operator has begun the key's lifetime anew. */
   PastSends renewed() {
-    var renewed = state.toBuilder().setOutcomeUnknown(mayHaveArrived());
+    var renewed = state.toBuilder().setOutcomeUnknown(mayHaveArrived() || isInDoubt());
+    renewed.clearMadeBefore().clearWithdrawnBefore();
     return new PastSends(renewed.clearInProgressSince().clearSentByEarlierRun().build(), 0);
   }
 

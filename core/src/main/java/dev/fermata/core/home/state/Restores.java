@@ -2,128 +2,118 @@ package dev.fermata.core.home.state;
 
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Promotions;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.service.Prepares;
-import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.schema.TriggerRun;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Knows which workflows come from a backup whose cluster may have gone on with them. The home keeps
  * the time of its latest such restore, and each workflow the latest one that it knows of. So a
- * restore marks them all with one write.
+ * restore marks them all with one write. It also marks the runs that a trigger of the backup starts
+ * later, until an operator has resumed that trigger in the new cluster.
  *
  * <p>Invariant: no deed of a marked workflow is sent for what the backup takes as the first time,
  * until an operator has resumed it. Nor does it commit with the promise of a deed, which the other
- * cluster may have sent with another request, and so another key.
+ * cluster may have sent with another request, or with a tuple for a trigger.
  */
 public final class Restores {
-  static final String REASON = "restored";
+  /**
+   * What another cluster may have done with one workflow.
+   *
+   * @param services those at which it may have made deeds unseen
+   * @param unsentAtWallMillis it had sent no call that follows the workflow's end by then. It is 0
+   *     after a restore by an earlier release, whose log has sent those calls regardless
+   */
+  public record Mark(Predicate<String> services, long unsentAtWallMillis) {
+    static final Mark NONE = new Mark(_ -> false, 0);
+
+    boolean covers(Intent deed) {
+      return services.test(deed.getService());
+    }
+  }
 
   private final Store store;
 
   /** A wall time, or 0 if there has been no such restore. */
   private long latest;
 
-  /** Null unless the latest one was a promotion. It is stored after that time. */
-  private @Nullable Promotions promotions;
+  /** It is stored after that time. It waives no service unless the latest one was a promotion. */
+  private Promotions since = Promotions.getDefaultInstance();
 
   Restores(Store store) {
     this.store = store;
     var stored = store.get(Table.RESTORE.first());
-    latest = stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
-    if (stored != null && stored.length > Long.BYTES) {
-      promotions =
+    if (stored != null) {
+      latest = ByteBuffer.wrap(stored).getLong();
+      since =
           Stored.parse(Promotions.parser(), Arrays.copyOfRange(stored, Long.BYTES, stored.length));
     }
   }
 
-  /**
-   * Marks all workflows that the home has now.
-   *
-   * @param waived for a promotion, the only services whose deeds may be repeats; otherwise empty
-   */
-  public void add(long wallMillis, List<String> waived) {
-    var earlier =
-        promotions == null
-            ? Promotions.newBuilder().setLastRestore(latest)
-            : promotions.toBuilder();
-    promotions = waived.isEmpty() ? null : earlier.addAllWaived(waived).build();
-    latest = Math.max(latest + 1, wallMillis);
-    var rest = promotions == null ? new byte[0] : promotions.toByteArray();
+  /** Marks all workflows that the home has now, unless this piece ends a cluster's last state. */
+  public void add(Piece last) {
+    var next = since.toBuilder();
+    if (last.getRestoredWallMillis() != 0) {
+      if (last.getWaivedCount() == 0) {
+        next.clear();
+      } else if (since.getWaivedCount() == 0) {
+        next.setLastRestore(latest);
+      }
+      next.addAllWaived(last.getWaivedList()).clearClusters();
+      latest = Math.max(latest + 1, last.getRestoredWallMillis());
+    } else if (!knowsClusters()) {
+      return;
+    }
+    if (!last.getRestoredInto().isEmpty()) {
+      next.addClusters(last.getRestoredInto());
+    }
+    since = next.build();
+    var rest = since.toByteArray();
     store.put(
         Table.RESTORE.first(),
         ByteBuffer.allocate(Long.BYTES + rest.length).putLong(latest).put(rest).array());
-  }
-
-  /** Whether the workflow must pause before a deed of this service. */
-  public boolean stops(WorkflowState workflow, String service) {
-    return marks(workflow)
-        && (promotions == null
-            || workflow.filing.knownRestore < promotions.getLastRestore()
-            || promotions.getWaivedList().contains(service));
   }
 
   public boolean marks(WorkflowState workflow) {
     return workflow.filing.knownRestore < latest;
   }
 
+  public Mark markOf(WorkflowState workflow) {
+    if (!marks(workflow)) {
+      return Mark.NONE;
+    }
+    boolean anyService =
+        since.getWaivedCount() == 0 || workflow.filing.knownRestore < since.getLastRestore();
+    return new Mark(
+        anyService ? _ -> true : since.getWaivedList()::contains,
+        knowsClusters() ? workflow.promisedWallMillis() : 0);
+  }
+
   /** Takes the mark from a workflow that is being resumed, if it is paused because of it. */
   public void clear(WorkflowState workflow) {
-    if (workflow.status().getPaused().getReason().equals(REASON)) {
+    if (workflow.status().getPaused().getReason().equals(Withholding.RESTORED)) {
       workflow.filing.knownRestore = latest;
     }
   }
 
-  /** The pause that takes the place of this append, or null if it may be applied. */
-  public @Nullable Paused pauseInsteadOf(Append append, WorkflowState workflow) {
-    if (marks(workflow)) {
-      var intents = new ArrayList<>(append.getProgress().getIntentsList());
-      var promised = append.getEnding().getCommitActions();
-      intents.addAll(promised.getCallsList());
-      for (var confirm : promised.getConfirmsList()) {
-        intents.add(
-            Objects.requireNonNull(workflow.calls().find(confirm.getCall())).delivery().intent());
-      }
-      if (append.hasEnding() && !workflow.start().getOnEnd().isEmpty()) {
-        intents.add(EndNotice.of(workflow.start(), workflow.status()));
-      }
-      for (var intent : intents) {
-        boolean call =
-            intent.getKind() != Intent.Kind.TIMER && intent.getKind() != Intent.Kind.MEMO;
-        if (call
-            && stops(workflow, intent.getService())
-            && Prepares.leavesATrace(intent)
-            && !workflow.calls().isOpen(intent.getCall())) {
-          return pauseBefore(intent);
-        }
-      }
-    }
-    return null;
-  }
-
-  /** A new workflow is marked if the backup had it as still to start. */
+  /** A new workflow is marked if its parent or its trigger is. */
   long knownTo(Start start) {
-    return start.getRestored() || isOwedRun(start) ? 0 : latest;
+    return start.getRestored() || (start.hasRun() && marks(start.getRun())) ? 0 : latest;
   }
 
-  private boolean isOwedRun(Start start) {
-    return latest > 0 && start.hasRun() && start.getRun().getDueWallMillis() <= latest;
+  /** A restore by an earlier release has stored only its time. */
+  private boolean marks(TriggerRun run) {
+    return knowsClusters()
+        ? !since.getClustersList().contains(run.getTrustedIn())
+        : run.getDueWallMillis() <= latest;
   }
 
-  static Paused pauseBefore(Intent deed) {
-    var detail =
-        ("It comes from a backup, and the cluster that was backed up may have made its next deed,"
-                + " %s/%s. Resume it to make that deed and all later ones, or cancel it.")
-            .formatted(Namespace.localName(deed.getService()), deed.getOperation());
-    return Paused.newBuilder().setReason(REASON).setDetail(detail).build();
+  private boolean knowsClusters() {
+    return since.getClustersCount() > 0;
   }
 }

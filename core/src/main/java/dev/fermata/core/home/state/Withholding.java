@@ -1,44 +1,212 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.Prepares;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.workflow.Conflicts;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** When a deed must wait for an operator, and what the operator is told. */
-record Withholding(Intent intent, PastSends past) {
-  private static final String KEY_EXPIRED = "key-expired";
+/**
+ * A home's judge of repeats: when a deed or a commit must wait for an operator, and what the
+ * operator is told. It goes by the call's {@link PastSends}, by the {@link DeedHistory} of a
+ * consumer's tuple, and by the marks of {@link Restores}.
+ *
+ * <p>Invariant: a deed leaves only if all that came before it is known.
+ */
+public final class Withholding {
+  static final String RESTORED = "restored";
 
-  /** Whether this send could make a deed for the second time. A notice is harmless to repeat. */
-  boolean isNeededFor(Grant grant) {
-    if (intent.getQuestion() || !intent.getCancelledCall().isEmpty()) {
-      return false;
+  private static final int MAX_OWED_SHOWN = 10;
+
+  /** Why one deed is not sent. */
+  enum Cause {
+    OUT_OF_TURN(Conflicts.REASON),
+    ALREADY_SENT("already-sent"),
+    KEY_EXPIRED("key-expired"),
+    FROM_BACKUP(RESTORED);
+
+    /** That of the pause. */
+    final String reason;
+
+    Cause(String reason) {
+      this.reason = reason;
     }
-    return past.reliesOnKey(intent)
-        ? past.hasKeyExpired(intent, grant.wallMillis())
-        : grant.restored().test(intent.getService()) && !intent.getDetached();
   }
 
-  String cause() {
-    return past.reliesOnKey(intent)
-        ? "it may have arrived at %s, and its service may have forgotten its key since"
-            .formatted(Instant.ofEpochMilli(past.firstWallMillis()))
-        : "the cluster that was backed up may have sent it";
+  private Withholding() {}
+
+  /** Whether this send could make a deed for the second time. */
+  static boolean isNeeded(Intent intent, PastSends past, Grant grant) {
+    return isDeed(intent)
+        && switch (causeOf(intent, past)) {
+          case OUT_OF_TURN, ALREADY_SENT -> true;
+          case KEY_EXPIRED -> past.hasKeyExpired(intent, grant.wallMillis());
+          case FROM_BACKUP -> grant.mark().covers(intent) && !intent.getDetached();
+        };
   }
 
-  Paused pause() {
-    if (!past.reliesOnKey(intent)) {
-      return Restores.pauseBefore(intent);
+  /** Whether a consumer's earlier attempts keep this deed back, whoever would send it and when. */
+  static boolean isNeededForEarlierAttempts(Intent intent, PastSends past) {
+    var cause = causeOf(intent, past);
+    return cause == Cause.OUT_OF_TURN || cause == Cause.ALREADY_SENT;
+  }
+
+  /** What can keep this deed back. */
+  static Cause causeOf(Intent intent, PastSends past) {
+    var state = past.state();
+    if (state.getOutOfTurn()) {
+      return Cause.OUT_OF_TURN;
+    } else if (state.getMadeBefore()
+        && (intent.getKind() == Intent.Kind.ONCE || state.getWithdrawnBefore())) {
+      return Cause.ALREADY_SENT;
     }
+    return past.reliesOnKey(intent) ? Cause.KEY_EXPIRED : Cause.FROM_BACKUP;
+  }
+
+  /**
+   * The past of a call that is about to be sent. If it follows an ending, and a backup has it as
+   * unsent, the other cluster may have sent it at once. So its key ages from then.
+   */
+  static PastSends withOtherCluster(Intent intent, PastSends past, Restores.Mark mark) {
+    return intent.getDetached()
+            && isDeed(intent)
+            && mark.unsentAtWallMillis() != 0
+            && mark.covers(intent)
+            && !past.reliesOnKey(intent)
+        ? past.mayHaveArrivedSince(mark.unsentAtWallMillis())
+        : past;
+  }
+
+  /** For the lists of calls. */
+  static String describe(Intent intent, PastSends past) {
+    return switch (causeOf(intent, past)) {
+      case OUT_OF_TURN -> "its workflow owes a deed of an earlier attempt at its tuple";
+      case ALREADY_SENT ->
+          "an earlier attempt at its tuple has sent it"
+              + (past.state().getWithdrawnBefore() ? ", and then withdrawn it" : "");
+      case KEY_EXPIRED ->
+          "it may have arrived at %s, and its service may have forgotten its key since"
+              .formatted(Instant.ofEpochMilli(past.firstWallMillis()));
+      case FROM_BACKUP -> "the cluster that was backed up may have sent it";
+    };
+  }
+
+  /** Why a workflow must pause because of a deed that is withheld, or null. */
+  static @Nullable Paused pauseOf(WorkflowState workflow) {
+    var calls = workflow.calls();
+    Intent outOfTurn = null;
+    for (var entry : calls.open) {
+      var cause = entry.delivery == null ? null : entry.delivery.withheldFor();
+      if (cause == Cause.OUT_OF_TURN) {
+        outOfTurn = entry.delivery().intent();
+      } else if (cause == Cause.FROM_BACKUP) {
+        return beforeDeedOfBackup(entry.delivery().intent(), workflow);
+      } else if (cause != null) {
+        return beforeRepeat(entry.delivery(), cause);
+      }
+    }
+    // Until the workflow has come to rest, another branch may yet ask for what is owed.
+    return outOfTurn == null || workflow.isRunnable() || calls.expectsAResponse()
+        ? null
+        : inDebt(Objects.requireNonNull(calls.deeds), "send the deed " + nameOf(outOfTurn));
+  }
+
+  /** The pause that takes the place of this append, or null if it may be applied. */
+  public static @Nullable Paused pauseInsteadOf(
+      Append append, WorkflowState workflow, Restores restores) {
+    var deeds = workflow.calls().deeds;
+    if (deeds != null && append.getEnding().getCommitted() && deeds.isInDebt()) {
+      return inDebt(deeds, "commit");
+    }
+    if (!restores.marks(workflow)) {
+      return null;
+    }
+    var mark = restores.markOf(workflow);
+    for (var intent : callsOf(append, workflow)) {
+      if (mark.covers(intent)
+          && Prepares.leavesATrace(intent)
+          && !workflow.calls().isOpen(intent.getCall())) {
+        return beforeDeedOfBackup(intent, workflow);
+      }
+    }
+    return append.getFeedsTrigger()
+        ? fromBackup(
+            "may have committed it, and a trigger there may have acted on what it puts. Resume it to"
+                + " put that again, or cancel it.",
+            workflow)
+        : null;
+  }
+
+  /** Those that an append makes or promises. */
+  private static List<Intent> callsOf(Append append, WorkflowState workflow) {
+    var intents = new ArrayList<>(append.getProgress().getIntentsList());
+    intents.removeIf(it -> it.getKind() == Intent.Kind.TIMER || it.getKind() == Intent.Kind.MEMO);
+    var promised = append.getEnding().getCommitActions();
+    intents.addAll(promised.getCallsList());
+    for (var confirm : promised.getConfirmsList()) {
+      intents.add(
+          Objects.requireNonNull(workflow.calls().find(confirm.getCall())).delivery().intent());
+    }
+    if (append.hasEnding() && !workflow.start().getOnEnd().isEmpty()) {
+      intents.add(EndNotice.of(workflow.start(), workflow.status()));
+    }
+    return intents;
+  }
+
+  /** A notice is harmless to repeat. */
+  private static boolean isDeed(Intent intent) {
+    return !intent.getQuestion() && intent.getCancelledCall().isEmpty();
+  }
+
+  private static Paused beforeRepeat(Delivery delivery, Cause cause) {
+    var deed = delivery.intent();
     var detail =
-        ("The deed %s/%s, with the key %s, is not sent again: %s. If the service has acted, answer"
+        ("The deed %s, with the key %s, is not sent again: %s. If the service has acted, answer"
                 + " the call by hand. Then resume the workflow, which sends the call if it is still"
                 + " open.")
-            .formatted(
-                intent.getService(),
-                intent.getOperation(),
-                IdempotencyKeys.of(intent),
-                past.state().getLastError());
-    return Paused.newBuilder().setReason(KEY_EXPIRED).setDetail(detail).build();
+            .formatted(nameOf(deed), IdempotencyKeys.of(deed), delivery.report().getLastError());
+    return Paused.newBuilder().setReason(cause.reason).setDetail(detail).build();
+  }
+
+  private static Paused inDebt(DeedHistory deeds, String step) {
+    var owed = new ArrayList<>(deeds.owed().stream().limit(MAX_OWED_SHOWN).toList());
+    if (deeds.lacksSome()) {
+      owed.add("deeds of which no list is kept");
+    }
+    var detail =
+        ("It would %s, but it owes what earlier attempts at its tuple have sent: %s. Settle that"
+                + " with the services, and then resume it with a waiver, or cancel it.")
+            .formatted(step, String.join(", ", owed));
+    var paused = Paused.newBuilder().setReason(Conflicts.REASON).setOwesEarlierAttempt(true);
+    return paused.setDetail(detail).build();
+  }
+
+  private static Paused beforeDeedOfBackup(Intent deed, WorkflowState workflow) {
+    return fromBackup(
+        "may have made its next deed, %s. Resume it to make that deed and all later ones, or cancel it."
+            .formatted(nameOf(deed)),
+        workflow);
+  }
+
+  private static Paused fromBackup(String doubt, WorkflowState workflow) {
+    var detail = "It comes from a backup, and the cluster that was backed up " + doubt;
+    var starter = workflow.start().getStarter();
+    if (starter.hasTrigger()) {
+      detail +=
+          " Its trigger's new runs pause likewise, until 'fermata triggers --resume %s --reason restored'."
+              .formatted(Namespace.localName(starter.getTrigger()));
+    }
+    return Paused.newBuilder().setReason(RESTORED).setDetail(detail).build();
+  }
+
+  private static String nameOf(Intent deed) {
+    return Namespace.localName(deed.getService()) + "/" + deed.getOperation();
   }
 }

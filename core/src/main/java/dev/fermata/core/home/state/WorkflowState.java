@@ -26,7 +26,6 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +58,7 @@ public final class WorkflowState {
   private int handovers;
   private long journalBytes;
   private long answeredWallMillis;
+  private long promisedWallMillis;
   private Contender contender;
   private List<Start> children;
   final Receipts receipts;
@@ -89,6 +89,7 @@ public final class WorkflowState {
     handovers = record.getHandovers();
     journalBytes = record.getJournalBytes();
     answeredWallMillis = record.getAnsweredWallMillis();
+    promisedWallMillis = record.getPromisedWallMillis();
     filing = new Filing(record);
     contender = record.getContender();
     children = record.getChildrenList();
@@ -141,8 +142,8 @@ public final class WorkflowState {
     if (calls.hasUndelivered()) {
       CallReports.countAfterCommit(calls, status);
     }
-    if (calls.keyAges != null && !hasCommitted()) {
-      status.setSentKeys(calls.keyAges.stored());
+    if (calls.deeds != null && !hasCommitted()) {
+      status.setSentKeys(calls.deeds.stored());
     }
     var built = status.build();
     finalStatus = hasEnded() && !calls.hasDetached() ? built : null;
@@ -249,6 +250,20 @@ public final class WorkflowState {
     return answeredWallMillis;
   }
 
+  /** A wall time before which no call that follows its end can have been sent. */
+  long promisedWallMillis() {
+    return Math.max(promisedWallMillis, Math.max(answeredWallMillis, start.getWallMillis()));
+  }
+
+  /** Whether it is a consumer's later attempt that an earlier release has started. */
+  public boolean needsDeedsBound() {
+    return calls.deeds != null && calls.deeds.needsBinding();
+  }
+
+  public void bindDeeds() {
+    new WithheldDeeds(calls).bind(start);
+  }
+
   /** Visits its own program, and those of the children that it has promised or is about to. */
   void visitPrograms(Consumer<ByteString> visitor) {
     visitor.accept(start.getProgram());
@@ -320,6 +335,9 @@ public final class WorkflowState {
     lastNonce = append.getNonce();
     startNonce = 0;
     flow = append.getFlow();
+    if (append.getEnding().getCommitActions().getCallsCount() > 0 || !start.getOnEnd().isEmpty()) {
+      promisedWallMillis = append.getWallMillis();
+    }
     var next = Phase.after(append);
     if (next instanceof Phase.Committing) {
       contender = append.getContender();
@@ -386,8 +404,8 @@ public final class WorkflowState {
   }
 
   /** Applies a reclaim, and returns the calls that the new sender must send. */
-  public List<Intent> reclaim(Reclaim reclaim, long time, Predicate<String> restored) {
-    var handover = new Handover(calls, reclaim, Grant.of(reclaim, time, restored));
+  public List<Intent> reclaim(Reclaim reclaim, long time, Restores.Mark mark) {
+    var handover = new Handover(calls, reclaim, Grant.of(reclaim, time, mark));
     if (reclaim.getDueCount() > 0) {
       // The new sender is alive, so invalidate any reclaim that reported it as lost before this.
       handovers += handover.ofDueCalls() ? 1 : 0;
@@ -450,8 +468,9 @@ public final class WorkflowState {
   }
 
   /** Pauses the workflow if one of its deeds waits for an operator. */
-  public void pauseIfWithheld() {
-    var paused = isOpen() ? calls.pause() : null;
+  public void pauseIfWithheld(long time) {
+    new WithheldDeeds(calls).review(time);
+    var paused = isOpen() ? Withholding.pauseOf(this) : null;
     if (paused != null) {
       pause(PauseWorkflow.newBuilder().setPaused(paused).build());
     }
@@ -463,7 +482,7 @@ public final class WorkflowState {
   public void resume(boolean waive, long time) {
     if (phase instanceof Phase.Held(var paused)) {
       calls.endConflict(waive);
-      calls.resume(paused.getReason(), time);
+      new WithheldDeeds(calls).resume(paused, waive, time);
       enter(new Phase.Running(null));
     }
   }
@@ -586,6 +605,7 @@ public final class WorkflowState {
             .setFlow(flow)
             .setHandovers(handovers)
             .setJournalBytes(journalBytes)
+            .setPromisedWallMillis(promisedWallMillis)
             .setAnsweredWallMillis(answeredWallMillis);
     if (!isPurged()) {
       record.setStart(start);

@@ -12,9 +12,9 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.MessageStatus.State;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Send;
 import dev.fermata.core.workflow.Mail;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a home's log makes of a message that meets another command, or a limit. */
@@ -108,7 +108,7 @@ class MessageRacesTest {
     var reply = append();
     var intent = reply.getProgressBuilder().addIntentsBuilder().setKind(Intent.Kind.REPLY);
     intent.setCall(NEW).setReplyTo(send(message("1")).getKey());
-    replica.home.markRestored(1, List.of());
+    replica.home.restored(Piece.newBuilder().setRestoredWallMillis(1).build());
 
     assertThat(isAccepted(reply)).isFalse();
     assertThat(replica.workflow("w").status().getPaused().getReason()).isEqualTo("restored");

@@ -8,34 +8,43 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tuples that one trigger has failed to remove, for example because their destination cannot
- * hold more copies. The trigger skips each for a minute, so that the tuples behind it go on.
+ * The tuples that one trigger cannot serve now, because of a reservation, or because their
+ * destination cannot hold more copies. It skips each for a minute, so that those behind it go on.
+ *
+ * <p>Invariant: none is tried sooner, however many there are. If one has to be forgotten, the next
+ * pass over the channel waits for that one's time.
  */
-final class FailedMoves {
-  private static final int MAX_TUPLES = 1_024;
+final class SkippedTuples {
+  private static final int MAX_TUPLES = 10_000;
 
   private final Loop loop;
 
   /** When each tuple may be tried again, by its digest. The earliest comes first. */
   private final SequencedMap<String, Long> retryAt = new LinkedHashMap<>();
 
-  /** The latest failure, until a round has stored it in the trigger's state. */
+  private long nextPassAt = Long.MIN_VALUE;
+
+  /** The latest failed move, until a round has stored it in the trigger's state. */
   @Nullable String unreported;
 
-  FailedMoves(Loop loop) {
+  SkippedTuples(Loop loop) {
     this.loop = loop;
   }
 
-  void skip(String digest) {
+  void add(String digest) {
     retryAt.putLast(digest, loop.millis() + WorkflowTimings.FAILED_MOVE_MILLIS);
     if (retryAt.size() > MAX_TUPLES) {
-      retryAt.pollFirstEntry();
+      nextPassAt = retryAt.pollFirstEntry().getValue();
     }
   }
 
-  void add(Row row, String why) {
-    skip(TupleSource.digest(row));
+  void addFailedMove(Row row, String why) {
+    add(TupleSource.digest(row));
     unreported = "a tuple of key '%s' could not be removed: %s".formatted(row.getKey(), why);
+  }
+
+  boolean holdsUpNextPass() {
+    return loop.millis() < nextPassAt;
   }
 
   boolean contains(Row row) {

@@ -1,0 +1,70 @@
+package dev.fermata.core.home.state;
+
+import dev.fermata.core.home.state.Withholding.Cause;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.workflow.SeriesKeys;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the deeds of a {@link CallTable} go, once {@link Withholding} has no more cause. */
+record WithheldDeeds(CallTable table) {
+  /**
+   * Lets those go whose turn has come. A deed that is kept back because of earlier attempts has not
+   * been sent by this one, so its timeout does not run.
+   */
+  void review(long time) {
+    var deeds = table.deeds;
+    if (deeds == null) {
+      return;
+    }
+    for (var entry : table.open) {
+      if (causeOf(entry) == Cause.OUT_OF_TURN
+          && !deeds.isOutOfTurn(entry.delivery().idempotencyKey())) {
+        entry.delivery().takeTurn(time);
+        released(entry, time);
+      }
+      var cause = causeOf(entry);
+      if ((cause == Cause.OUT_OF_TURN || cause == Cause.ALREADY_SENT) && entry.deadline != 0) {
+        entry.deadline = 0;
+        table.changed(entry);
+      }
+    }
+  }
+
+  /** Sends those that an operator has seen in this pause. A debt needs a waiver. */
+  void resume(Paused paused, boolean waive, long time) {
+    if (table.deeds != null && paused.getOwesEarlierAttempt() && waive) {
+      table.deeds.waive();
+    }
+    for (var entry : table.open) {
+      var cause = causeOf(entry);
+      if (cause != null && cause != Cause.OUT_OF_TURN && cause.reason.equals(paused.getReason())) {
+        entry.delivery().resend(time);
+        released(entry, time);
+      }
+    }
+  }
+
+  /** Binds an attempt that an earlier release has started. It has repeated what its table has. */
+  void bind(Start start) {
+    if (table.deeds != null && table.deeds.needsBinding()) {
+      table.deeds.bind(
+          Stream.concat(table.answers.all().stream(), table.open.stream())
+              .filter(CallEntry::isDeed)
+              .map(entry -> SeriesKeys.idempotencyKeyOf(start, entry.call))
+              .toList());
+    }
+  }
+
+  private void released(CallEntry entry, long time) {
+    if (entry.deadline == 0) {
+      entry.deadline = CallEntry.deadline(entry.delivery().terms(), time);
+    }
+    table.changed(entry);
+  }
+
+  private static @Nullable Cause causeOf(CallEntry entry) {
+    return entry.delivery == null ? null : entry.delivery.withheldFor();
+  }
+}

@@ -1,0 +1,293 @@
+package dev.fermata.testkit.calls;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.frontend.Intervention;
+import dev.fermata.core.home.state.DeedHistory;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Json;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A consumer's attempts at one tuple are one history of deeds. */
+class ConsumerDeedsTest {
+  private final Bank bank = new Bank();
+  private final ScriptedCluster cluster = bank.cluster;
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 303, 504, Bank.LOST})
+  void aOnceDeedThatMayHaveActedIsNotSentAgain(int status) {
+    bank.respond(status, 400);
+    consume("wire");
+    cluster.failOver();
+    cluster.pass(ofMinutes(2));
+
+    assertThat(operations()).containsOnlyOnce("wire");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("already-sent");
+    assertThat(shown("lastError")).contains(bank.paused().getWorkflow(), "already-sent");
+  }
+
+  @Test
+  void anOperatorsResumeSendsItWithTheWholeOfItsTimeout() {
+    bank.respond(504, 200);
+    consume("wire");
+    cluster.pass(ofMinutes(2));
+    var id = bank.paused().getWorkflow();
+    bank.resume(id);
+
+    assertThat(cluster.result(id)).isEqualTo("paid");
+    assertThat(operations()).containsExactly("wire", "wire", "ask");
+  }
+
+  @Test
+  void aOnceDeedThatWasClearlyRefusedIsTriedAgainUnasked() {
+    bank.respond(429, 200);
+    consume("wire");
+
+    assertThat(shown("committed")).isEqualTo("1");
+  }
+
+  @Test
+  void anAttemptDoesNotCommitOnAChargeThatAnEarlierOneHasRefunded() {
+    bank.respond(200, 400, 200);
+    consume("sell");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("conflict");
+    assertThat(bank.paused().getPaused().getDetail()).contains("would commit", "bank/refund of c#");
+
+    bank.resume(bank.paused().getWorkflow());
+    cluster.pass(ofSeconds(5));
+    assertThat(shown("committed")).isEqualTo("0");
+
+    waive();
+    assertThat(shown("committed")).isEqualTo("1");
+  }
+
+  @Test
+  void aNewDeedWaitsForAWaiverWhichIsForOneAttempt() {
+    bank.respond(200, 400, 200, 400);
+    consume("chargeAnew");
+    cluster.pass(ofMinutes(2));
+    assertThat(operations()).containsExactly("charge", "ask");
+
+    waive();
+    assertThat(operations()).containsExactly("charge", "ask", "charge", "ask");
+    assertThat(bank.paused().getPaused().getDetail()).contains("would send the deed bank/charge");
+  }
+
+  @Test
+  void theSameDeedsInAnotherOrderAreNoRepeat() {
+    bank.respond(400, 200);
+    consume("swap");
+
+    assertThat(operations()).containsExactly("ask", "charge", "refund", "ask");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("conflict");
+  }
+
+  @Test
+  void branchesThatOvertakeEachOtherNeedNoOperator() {
+    cluster.service =
+        post -> {
+          boolean isFirstAttempt = cluster.arrivals.size() <= 5;
+          var slow = isFirstAttempt ? "a1" : "b1";
+          cluster.latencyMillis = post.body().toStringUtf8().contains(slow) ? 500 : 1;
+          int status = cluster.arrivals.size() == 5 ? 400 : 200;
+          return new CallTransport.Responded(status, ByteString.copyFromUtf8("{\"ref\":\"r\"}"));
+        };
+    consume("twoChains");
+
+    assertThat(List.of(shown("failed"), shown("committed"))).containsExactly("1", "1");
+    assertThat(bank.keys().stream().distinct()).as("four deeds and two questions").hasSize(6);
+  }
+
+  @Test
+  void aNewDeedAfterManyRepeatedOnesHasAKeyOfNoAge() {
+    failOnceAfter(100);
+
+    assertThat(shown("committed")).isEqualTo("1");
+  }
+
+  @Test
+  void anAttemptAfterMoreDeedsThanAreListedWaitsForAnOperator() {
+    failOnceAfter(DeedHistory.MAX_DEEDS + 1);
+
+    assertThat(bank.paused().getPaused().getDetail()).contains("no list");
+    assertThat(operations()).doesNotContain("refund");
+  }
+
+  @Test
+  void aRefusalMayHaveActedIfAnEarlierAttemptsOutcomeIsUnknown() {
+    bank.respond(504, 429, 429, 200);
+    consume("chargeOrGiveUp");
+
+    assertThat(bank.keys()).hasSize(4).containsOnly(bank.keys().getFirst());
+  }
+
+  @Test
+  void aDeedThatWasWithdrawnIsNotSentAgainUnderItsKey() {
+    bank.respond(202, 200);
+    consume("chargeOrWithdraw");
+    cluster.pass(ofMinutes(1));
+
+    assertThat(operations()).containsExactly("charge", "withdraw");
+    assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
+  }
+
+  @Test
+  void anAttemptThatMeetsAReservationAfterADeedWaitsAndCounts() {
+    bank.put("stop", "stops", "{'id': 'o1', 'how': ''}", 1);
+    bank.start("holder", "holdAStop", "o1", "");
+    consume("chargeAndTake");
+    cluster.pass(ofSeconds(30));
+    assertThat(operations()).hasSize(1);
+    assertThat(shown("lastError")).contains("reserved");
+
+    cluster.pass(ofMinutes(6));
+    assertThat(List.of(shown("failed"), shown("removed"))).containsExactly("5", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reserved", "reserved for members", "no-match"})
+  void aProgramsOwnReasonMeansNothingToItsConsumer(String reason) {
+    consume("chargeAndAbort", "{'id': '" + reason + "'}");
+    cluster.pass(ofSeconds(10));
+
+    assertThat(bank.keys()).hasSize(5).containsOnly(bank.keys().getFirst());
+    assertThat(shown("removed")).isEqualTo("1");
+  }
+
+  @Test
+  void aConsumerThatIsDeletedAndDefinedAgainAdoptsItsRuns() {
+    consume("chargeSlowly");
+    delete();
+    define("c", "chargeSlowly", "");
+    cluster.pass(ofMinutes(1));
+
+    assertThat(operations()).containsExactly("charge");
+    assertThat(shown("committed")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'key': 'other'", ", 'match': {'id': 'other'}"})
+  void deedsOutlastADeleteOrAChangeThatLeavesTheirTupleOut(String change) {
+    bank.respond(200, 400);
+    cluster.latencyMillis = 10_000;
+    consume("wire");
+    if (change.isEmpty()) {
+      delete();
+    } else {
+      define("c", "wire", change);
+    }
+    cluster.pass(ofMinutes(5));
+    define("c", "wire", "");
+    cluster.pass(ofMinutes(2));
+
+    assertThat(operations()).containsOnlyOnce("wire");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("already-sent");
+  }
+
+  @Test
+  void anotherNameDoesNotGetTheSameTuplesWhileTheyHaveRuns() {
+    consume("chargeSlowly");
+    assertThatThrownBy(() -> define("d", "chargeSlowly", "")).hasMessageContaining("twice");
+    delete();
+    assertThatThrownBy(() -> define("d", "sell", "")).hasMessageContaining("deleted consumer 'c'");
+
+    cluster.pass(ofSeconds(15));
+    define("d", "sell", "");
+    bank.define("c", "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}");
+    cluster.pass(ofSeconds(5));
+    assertThat(operations()).containsExactly("charge");
+  }
+
+  @Test
+  void aPausedConsumerKeepsTheDeedsOfARunThatWasSetAside() {
+    var id = setAsideAndPause("brief");
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    resumeAfterRetention();
+
+    assertThat(operations()).containsExactly("charge");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("key-expired");
+  }
+
+  @Test
+  void aPausedConsumerDoesNotGiveACommittedRunsKeysToAnEqualTuple() {
+    bank.resume(setAsideAndPause("o1"));
+    cluster.pass(ofSeconds(20));
+    bank.put("second", "jobs", "{'id': 'o1'}", 1);
+    resumeAfterRetention();
+
+    assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  private String setAsideAndPause(String job) {
+    consume("chargeSlowly", "{'id': '" + job + "'}");
+    var id = shown("workflows").replaceAll("[\\[\\]\"]", "");
+    cluster.<Status>done(then -> cluster.lane().clientService().pause(id, then));
+    cluster.pass(ofSeconds(2));
+    assertThat(shown("setAside")).isEqualTo("1");
+    bank.setPaused("c", true);
+    cluster.pass(ofSeconds(2));
+    return id;
+  }
+
+  private void resumeAfterRetention() {
+    cluster.pass(ofMinutes(5));
+    bank.setPaused("c", false);
+    cluster.pass(ofSeconds(30));
+  }
+
+  private void failOnceAfter(int deeds) {
+    var done = ByteString.copyFromUtf8("{\"ref\":\"r\"}");
+    cluster.service =
+        _ -> new CallTransport.Responded(cluster.arrivals.size() == deeds + 1 ? 400 : 200, done);
+    consume("chargeMany", "{'deeds': " + deeds + "}");
+    cluster.pass(ofMinutes(1));
+  }
+
+  private void consume(String type) {
+    consume(type, "{'id': 'o1'}");
+  }
+
+  private void consume(String type, String tuple) {
+    define("c", type, "");
+    bank.put("first", "jobs", tuple, 1);
+    cluster.pass(ofSeconds(12));
+  }
+
+  private void define(String name, String type, String more) {
+    bank.define(
+        name, "{'kind': 'consumer', 'type': '%s', 'channel': 'jobs'%s}".formatted(type, more));
+  }
+
+  private void delete() {
+    cluster.<Json>done(then -> cluster.lane().triggers().delete("c", then));
+    assertThat(triggers()).isEmpty();
+  }
+
+  private void waive() {
+    var id = bank.paused().getWorkflow();
+    cluster.<Status>done(
+        then -> cluster.lane().clientService().intervene(Intervention.waive(id), then));
+    cluster.pass(ofSeconds(10));
+  }
+
+  private List<String> operations() {
+    return cluster.arrivals.stream().map(it -> it.post().operation()).toList();
+  }
+
+  private String shown(String field) {
+    return triggers().getFirst().at(List.of(field)).canonical().toStringUtf8();
+  }
+
+  private List<Json> triggers() {
+    Json all = cluster.done(then -> cluster.lane().triggers().list(then));
+    return ((Json.Items) all.at(List.of("triggers"))).items();
+  }
+}
