@@ -5,6 +5,7 @@ import dev.fermata.core.home.state.DeedHistory;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Base64;
 import java.util.Collection;
 
@@ -49,7 +50,9 @@ record Run(
             run.textOrEmpty("series"),
             run.text("key"),
             run.text("digest"),
-            run.textOrEmpty("channel"),
+            run.has("channel")
+                ? Namespace.named(run.text("namespace")).stored(run.text("channel"))
+                : "",
             run.textOrEmpty("trustedIn")),
         (int) run.number("failures", 0, 0, Integer.MAX_VALUE - 1),
         run.number("scheduled"),
@@ -67,9 +70,12 @@ record Run(
 
   /** A run that an earlier release has stored gives the same tuple again, so it can be taken. */
   Json json() {
-    return new JsonObject()
-        .withUnlessEmpty("sentKeys", Base64.getEncoder().encodeToString(deeds.toByteArray()))
-        .withUnlessEmpty("channel", series.channel())
+    var json = new JsonObject();
+    if (!series.channel().isEmpty()) {
+      json.with("namespace", Namespace.of(series.channel()).name());
+      json.with("channel", Namespace.localName(series.channel()));
+    }
+    return json.withUnlessEmpty("sentKeys", Base64.getEncoder().encodeToString(deeds.toByteArray()))
         .withUnlessEmpty("trustedIn", series.trustedIn())
         .with("id", id)
         .with("key", key())

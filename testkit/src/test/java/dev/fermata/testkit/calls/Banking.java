@@ -102,6 +102,12 @@ public final class Banking {
     return "stopped";
   }
 
+  @Workflow
+  public static String payTwo(Flow flow, Order order) {
+    var other = flow.fork(branch -> pay(branch, new Order("other", order.how())));
+    return pay(flow, order) + " " + other.join();
+  }
+
   /** Two equal deeds and a question, and then a failure. */
   @Workflow
   public static String payAndFail(Flow flow, Order order) {

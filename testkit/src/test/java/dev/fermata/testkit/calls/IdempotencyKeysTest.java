@@ -22,6 +22,23 @@ class IdempotencyKeysTest {
   private final ScriptedCluster cluster = bank.cluster;
 
   @Test
+  void aResumeSendsOnlyTheExpiredDeedThatItsPauseHasNamed() {
+    bank.respond(504);
+    bank.start("w", "payTwo", "o1", "brief");
+    cluster.pass(ofMinutes(2));
+    bank.respond(200);
+
+    for (int pause = 0; pause < 2; pause++) {
+      var detail = cluster.status("w").getPaused().getDetail();
+      int before = bank.keys().size();
+      bank.resume("w");
+      cluster.pass(ofMinutes(1));
+      assertThat(bank.keys()).hasSize(before + 1);
+      assertThat(detail).contains(bank.keys().getLast());
+    }
+  }
+
+  @Test
   void aBusinessKeyDependsOnTheOperationAndThatPartOfTheRequestAlone() {
     var runs =
         List.of(

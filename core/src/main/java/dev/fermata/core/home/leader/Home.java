@@ -428,7 +428,7 @@ public final class Home {
         return refusal(Refusal.NOTHING_TO_RETRY);
       }
       workflows.restores().clear(workflow);
-      workflow.resume(command.getWaive(), time);
+      workflow.resume(command, time);
     }
     return statusOf(workflow);
   }

@@ -218,7 +218,12 @@ public final class HomeLeader implements Home.Listener {
       case PAUSE -> homeLog.propose(command.setPause(request.getPause()).build(), reply);
       case RESUME ->
           homeLog.propose(
-              command.setResume(request.getResume()).setWaive(request.getWaive()).build(), reply);
+              command
+                  .setResume(request.getResume())
+                  .setSendsOnlyNamed(true)
+                  .setWaive(request.getWaive())
+                  .build(),
+              reply);
       case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);
       case CHILDREN_OF -> homeLog.confirm(() -> reply.accept(childrenOf(request.getChildrenOf())));
       case LOOK_UP -> homeLog.confirm(() -> reply.accept(lookUp(request.getLookUp())));

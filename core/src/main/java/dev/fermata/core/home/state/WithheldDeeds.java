@@ -1,8 +1,10 @@
 package dev.fermata.core.home.state;
 
 import dev.fermata.core.home.state.Withholding.Cause;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.SeriesKeys;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +35,20 @@ record WithheldDeeds(CallTable table) {
   }
 
   /** Sends those that an operator has seen in this pause. A debt needs a waiver. */
-  void resume(Paused paused, boolean waive, long time) {
-    if (table.deeds != null && paused.getOwesEarlierAttempt() && waive) {
+  void resume(Paused paused, HomeCommand resume, long time) {
+    if (table.deeds != null && paused.getOwesEarlierAttempt() && resume.getWaive()) {
       table.deeds.waive();
     }
     for (var entry : table.open) {
       var cause = causeOf(entry);
-      if (cause != null && cause != Cause.OUT_OF_TURN && cause.reason.equals(paused.getReason())) {
+      boolean isMeant =
+          cause == Cause.FROM_BACKUP
+              || !resume.getSendsOnlyNamed()
+              || IdempotencyKeys.of(entry.call).equals(paused.getCall());
+      if (isMeant
+          && cause != null
+          && cause != Cause.OUT_OF_TURN
+          && cause.reason.equals(paused.getReason())) {
         entry.delivery().resend(time);
         released(entry, time);
       }

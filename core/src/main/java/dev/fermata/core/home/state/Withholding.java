@@ -109,7 +109,7 @@ public final class Withholding {
       } else if (cause == Cause.FROM_BACKUP) {
         return beforeDeedOfBackup(entry.delivery().intent(), workflow);
       } else if (cause != null) {
-        return beforeRepeat(entry.delivery(), cause);
+        return beforeRepeat(entry, cause);
       }
     }
     // Until the workflow has come to rest, another branch may yet ask for what is owed.
@@ -165,14 +165,19 @@ public final class Withholding {
     return !intent.getQuestion() && intent.getCancelledCall().isEmpty();
   }
 
-  private static Paused beforeRepeat(Delivery delivery, Cause cause) {
+  private static Paused beforeRepeat(CallEntry entry, Cause cause) {
+    var delivery = entry.delivery();
     var deed = delivery.intent();
     var detail =
         ("The deed %s, with the key %s, is not sent again: %s. If the service has acted, answer"
                 + " the call by hand. Then resume the workflow, which sends the call if it is still"
                 + " open.")
             .formatted(nameOf(deed), IdempotencyKeys.of(deed), delivery.report().getLastError());
-    return Paused.newBuilder().setReason(cause.reason).setDetail(detail).build();
+    return Paused.newBuilder()
+        .setReason(cause.reason)
+        .setCall(IdempotencyKeys.of(entry.call))
+        .setDetail(detail)
+        .build();
   }
 
   private static Paused inDebt(DeedHistory deeds, String step) {

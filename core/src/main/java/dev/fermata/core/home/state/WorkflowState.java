@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
@@ -476,13 +477,10 @@ public final class WorkflowState {
     }
   }
 
-  /**
-   * @param waive whether a workflow in a conflict may go on without the deeds that it owes
-   */
-  public void resume(boolean waive, long time) {
+  public void resume(HomeCommand resume, long time) {
     if (phase instanceof Phase.Held(var paused)) {
-      calls.endConflict(waive);
-      new WithheldDeeds(calls).resume(paused, waive, time);
+      calls.endConflict(resume.getWaive());
+      new WithheldDeeds(calls).resume(paused, resume, time);
       enter(new Phase.Running(null));
     }
   }
