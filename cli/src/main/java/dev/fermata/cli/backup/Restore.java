@@ -28,7 +28,7 @@ public abstract sealed class Restore permits FileRestore, ArchiveRestore {
   }
 
   /**
-   * Refuses bad URLs, and unknown service names. With a misspelt override, a drill would call the
+   * Refuses bad URLs, and names that are unknown or ambiguous. With those, a drill would call a
    * real service.
    */
   void requireSound(Map<String, String> services) {
@@ -44,6 +44,19 @@ public abstract sealed class Restore permits FileRestore, ArchiveRestore {
                         .sorted()
                         .toList()));
       }
+    }
+    var named = services.keySet().stream().map(this::storedName).toList();
+    var namesakes =
+        manifest().getServicesMap().keySet().stream()
+            .filter(it -> services.containsKey(Namespace.localName(it)) && !named.contains(it))
+            .map(Namespace.DEFAULT::label)
+            .sorted()
+            .toList();
+    if (!namesakes.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("Other namespaces have services of those names, which would still be called at their own addresses: %s."
+                  + " Give each a --service too, with a new address or its present one. Nothing was restored.")
+              .formatted(namesakes));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fermata.client.Client;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.verification.driver.Await;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -150,5 +151,20 @@ class RestoreTest {
 
     assertThatThrownBy(() -> restore.requireSound(Map.of("bank", "127.0.0.1:8080")))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void soIsANameThatLeavesAnotherNamespacesServiceAtItsRealAddress(@TempDir Path dir) {
+    var manifest =
+        Manifest.newBuilder()
+            .putServices("bank", "https://bank")
+            .putServices(Namespace.named("buying").stored("bank"), "https://bank");
+    var restore = new FileRestore(dir, manifest.build());
+
+    assertThatThrownBy(() -> restore.requireSound(Map.of("bank", "http://stub")))
+        .hasMessageContaining("[buying/bank]");
+    assertThatCode(
+            () -> restore.requireSound(Map.of("bank", "http://stub", "buying/bank", "http://stub")))
+        .doesNotThrowAnyException();
   }
 }
