@@ -82,7 +82,7 @@ public final class ListedRuns implements TriggerRuns {
   }
 
   @Override
-  public void read(String trigger, Consumer<Optional<Set<String>>> then) {
+  public void read(String trigger, Consumer<Optional<Listed>> then) {
     var namespace = Namespace.of(trigger);
     Query query;
     try {
@@ -93,7 +93,7 @@ public final class ListedRuns implements TriggerRuns {
                       namespace.stored(TriggerState.channelOf(Namespace.localName(trigger)))))
               .build();
     } catch (IllegalArgumentException _) {
-      then.accept(Optional.of(Set.of())); // No trigger can have this name.
+      then.accept(Optional.of(new Listed(Set.of(), null))); // No trigger can have this name.
       return;
     }
     snapshots.read(
@@ -104,7 +104,7 @@ public final class ListedRuns implements TriggerRuns {
         outcome ->
             then.accept(
                 outcome instanceof Outcome.Done<Snapshots.Reading>(var page)
-                    ? idsIn(namespace, page)
+                    ? idsIn(namespace, page).map(ids -> new Listed(ids, page.position()))
                     : Optional.empty()));
   }
 

@@ -72,6 +72,7 @@ final class LogTail {
       var positions = positionsIn(command).toList();
       passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
       passed |= isBefore(cut, command.getHome().getAppend().getProgress().getSnapshot());
+      passed |= isBefore(cut, command.getHome().getListedAt());
       // Keep a cancel that took effect, or the decision after it would commit the workflow in the
       // restore.
       if (!passed

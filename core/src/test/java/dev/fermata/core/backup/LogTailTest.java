@@ -44,6 +44,16 @@ class LogTailTest {
   }
 
   @Test
+  void aRunIsLeftOutUnlessItsTriggerListedItBelowThePosition() throws Exception {
+    var listedBelow = "home { start { workflow: 'a' } listed_at { counter: 4 } }";
+    apply(
+        listedBelow,
+        "home { start { workflow: 'b' } listed_at { counter: 6 } }",
+        "home { append { workflow: 'b' } }");
+    assertKept(listedBelow);
+  }
+
+  @Test
   void aCancelThatPrecededALowerPositionIsKept() throws Exception {
     apply(COMMIT_AT_6, CANCEL, COMMIT_AT_4);
     assertKept(CANCEL, COMMIT_AT_4);

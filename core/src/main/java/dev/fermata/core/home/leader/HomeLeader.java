@@ -205,7 +205,7 @@ public final class HomeLeader implements Home.Listener {
       command.setStamp(request.getStamp());
     }
     switch (request.getKindCase()) {
-      case START -> start(request.getStart(), reply);
+      case START -> start(request, reply);
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
       case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
@@ -369,8 +369,12 @@ public final class HomeLeader implements Home.Listener {
    * Proposes a client's start. A new workflow begins to run at once, so that its start and its
    * first append can share a replicated write. The client is still answered only after that write.
    */
-  private void start(Start start, Consumer<HomeResponse> reply) {
+  private void start(HomeRequest request, Consumer<HomeResponse> reply) {
+    var start = request.getStart();
     var command = commandOf(start);
+    if (request.hasListedAt()) {
+      command.setListedAt(request.getListedAt());
+    }
     if (home.workflows.expect(start.getWorkflow())) {
       long nonce = loop.random().nextLong() | 1;
       var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;

@@ -10,6 +10,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse.Refusal;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.WorkflowIds;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a child or a trigger's run start once, however late a repeat of its start comes. A starter
@@ -83,13 +85,20 @@ final class StartGuard implements LeaderTask {
     starters.ask(
         start.getStarter(),
         listed -> {
-          if (listed.isPresent() && listed.get().contains(id)) {
-            next.serve(request, answer);
+          if (listed.isPresent() && listed.get().ids().contains(id)) {
+            next.serve(withCause(request, listed.get().at()), answer);
           } else {
             var why = listed.isPresent() ? Refusal.NO_SUCH_WORKFLOW : Refusal.OVERLOADED;
             answer.accept(Response.newBuilder().setHome(Home.refusal(why)).build());
           }
         });
+  }
+
+  /** A cut must not have a run without the commit that listed it, so the start names a position. */
+  private static Request withCause(Request start, @Nullable Position listedAt) {
+    return listedAt == null
+        ? start
+        : start.toBuilder().setHome(start.getHome().toBuilder().setListedAt(listedAt)).build();
   }
 
   @Override
@@ -119,7 +128,7 @@ final class StartGuard implements LeaderTask {
       starters.ask(
           pin.starter(),
           listed -> {
-            if (listed.isPresent() && !listed.get().contains(pin.workflow())) {
+            if (listed.isPresent() && !listed.get().ids().contains(pin.workflow())) {
               struckOff.add(pin);
             }
             if (--unanswered[0] == 0) {

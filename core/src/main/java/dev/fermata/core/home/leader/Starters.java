@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.leader.TriggerRuns.Listed;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeRequest;
@@ -22,7 +23,7 @@ final class Starters {
   private final TriggerRuns triggerRuns;
 
   /** For each starter with an open question, those who wait for the next. */
-  private final Map<Starter, List<Consumer<Optional<Set<String>>>>> waiting = new HashMap<>();
+  private final Map<Starter, List<Consumer<Optional<Listed>>>> waiting = new HashMap<>();
 
   private final Map<Starter, PendingRequest> requests = new LinkedHashMap<>();
   private boolean closed;
@@ -33,7 +34,7 @@ final class Starters {
   }
 
   /** Calls back with the ids, or with nothing if they cannot be read now. */
-  void ask(Starter starter, Consumer<Optional<Set<String>>> then) {
+  void ask(Starter starter, Consumer<Optional<Listed>> then) {
     var next = waiting.get(starter);
     if (next == null) {
       send(starter, List.of(then));
@@ -47,10 +48,10 @@ final class Starters {
     requests.values().forEach(PendingRequest::cancel);
   }
 
-  private void send(Starter starter, List<Consumer<Optional<Set<String>>>> askers) {
-    var next = new ArrayList<Consumer<Optional<Set<String>>>>();
+  private void send(Starter starter, List<Consumer<Optional<Listed>>> askers) {
+    var next = new ArrayList<Consumer<Optional<Listed>>>();
     waiting.put(starter, next);
-    Consumer<Optional<Set<String>>> answered =
+    Consumer<Optional<Listed>> answered =
         listed -> {
           if (closed) {
             return;
@@ -74,7 +75,8 @@ final class Starters {
             response ->
                 answered.accept(
                     response.hasChildren()
-                        ? Optional.of(Set.copyOf(response.getChildren().getIdsList()))
+                        ? Optional.of(
+                            new Listed(Set.copyOf(response.getChildren().getIdsList()), null))
                         : Optional.empty())));
   }
 }
