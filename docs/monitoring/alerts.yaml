@@ -189,7 +189,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The archive is {{ $value | humanizeDuration }} behind, and deeds wait for it."
-          description: "'fermata archive' says why its last cut failed."
+          description: "'fermata archive' says why. If the store cannot be read, commits have stopped too."
 
       - alert: FermataReadOnly
         expr: max(fermata_cluster_read_only) > 0

@@ -1,6 +1,7 @@
 package dev.fermata.lane;
 
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.archive.FenceWatch;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.AdminJobs;
 import dev.fermata.core.cluster.LocalReplicas;
@@ -72,6 +73,9 @@ public final class Lane implements Network.Receiver {
 
   /** Null on all lanes but lane 0. */
   private final @Nullable Membership membership;
+
+  /** Likewise. */
+  private final @Nullable FenceWatch fenceWatch;
 
   private long followedVersion;
 
@@ -179,6 +183,14 @@ public final class Lane implements Network.Receiver {
             nodeState.settings().shard().monitor());
     this.membership = index == 0 ? new Membership(nodeState, router, loop, logs) : null;
 
+    this.fenceWatch =
+        index == 0
+            ? new FenceWatch(
+                router,
+                loop,
+                nodeState.archiveLease(),
+                nodeState.settings().shard().stores().apply(loop))
+            : null;
     router.deliverOthersTo(packet -> dispatch(nodeState.self().getNode(), packet));
     router.pinger().attach(logs);
     logs.connect(wireOver(relayNetwork));
@@ -392,6 +404,9 @@ public final class Lane implements Network.Receiver {
     counter.enrolIfNeeded();
     if (nodeState.isStopping()) {
       announceStop();
+    }
+    if (fenceWatch != null) {
+      fenceWatch.tick();
     }
   }
 

@@ -4,11 +4,14 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +19,31 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryObjects implements ObjectStore {
   private static final int MAX_LATE_MILLIS = 3_000;
 
+  /**
+   * What is stored. It may be shared with clusters of other schedulers, or be damaged by a test.
+   */
+  public static final class Bucket {
+    public final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    public LongSupplier clock = () -> 0;
+    public String identity = "the original";
+    private final Map<String, Long> writtenAtMillis = new HashMap<>();
+  }
+
+  private final Bucket bucket;
   private final NavigableMap<String, byte[]> objects;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private int maxDelayMillis = 20;
   private double failureRate;
+  private boolean full;
 
   public MemoryObjects(Scheduler scheduler, RandomGenerator random) {
-    this(scheduler, random, new TreeMap<>());
+    this(scheduler, random, new Bucket());
   }
 
-  /** The map may be shared with clusters of other schedulers, or be damaged by a test. */
-  public MemoryObjects(
-      Scheduler scheduler, RandomGenerator random, NavigableMap<String, byte[]> objects) {
-    this.objects = objects;
+  public MemoryObjects(Scheduler scheduler, RandomGenerator random, Bucket bucket) {
+    this.bucket = bucket;
+    this.objects = bucket.objects;
     this.scheduler = scheduler;
     this.random = random;
   }
@@ -43,8 +57,16 @@ public final class MemoryObjects implements ObjectStore {
     this.failureRate = failureRate;
   }
 
+  /** A store that is full can still be read. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** This very store as it is now, in a world in which nothing more is written to it. */
   public MemoryObjects copy() {
-    return new MemoryObjects(scheduler, random, new TreeMap<>(objects));
+    var copy = new Bucket();
+    copy.objects.putAll(objects);
+    return new MemoryObjects(scheduler, random, copy);
   }
 
   /** The port for one loop. Work that is on its way is done even if the loop dies. */
@@ -86,7 +108,20 @@ public final class MemoryObjects implements ObjectStore {
   }
 
   @Override
+  public @Nullable Stat stat(String name) {
+    return objects.containsKey(name)
+        ? new Stat(bucket.writtenAtMillis.getOrDefault(name, 0L), bucket.identity)
+        : null;
+  }
+
+  @Override
   public boolean create(String name, byte[] content) {
+    if (full) {
+      throw new Unavailable("the store is full", null);
+    }
+    if (!objects.containsKey(name)) {
+      bucket.writtenAtMillis.put(name, bucket.clock.getAsLong());
+    }
     return objects.putIfAbsent(name, content) == null;
   }
 

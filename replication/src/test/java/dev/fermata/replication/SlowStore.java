@@ -71,4 +71,9 @@ final class SlowStore implements ObjectStore {
   public void delete(String name) {
     throw new AssertionError("after a deletion, a late write could bring a token back");
   }
+
+  @Override
+  public Stat stat(String name) {
+    throw new AssertionError("tokens are read whole");
+  }
 }

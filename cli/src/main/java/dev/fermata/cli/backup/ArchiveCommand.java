@@ -112,7 +112,10 @@ public final class ArchiveCommand implements Callable<Integer> {
     // A status has no cut while the store is away. The next cut may have been opened already.
     long wanted =
         await(client, "running", status -> status.has("latest")).at("/latest/cut").asLong() + 2;
-    return await(client, "running", status -> status.at("/latest/cut").asLong() >= wanted);
+    return await(
+        client,
+        "running",
+        status -> status.at("/latest/cut").asLong() >= wanted && !status.has("problem"));
   }
 
   private JsonNode stop(Client client) throws InterruptedException {
@@ -148,15 +151,17 @@ public final class ArchiveCommand implements Callable<Integer> {
     text.append("The archive at %s is %s.%n".formatted(status.path("url").asText(), state));
     if (status.has("latest")) {
       text.append(
-          "It can be restored up to %s (%s).%n"
+          "%s %s (%s).%n"
               .formatted(
-                  status.at("/latest/position").asText(), status.at("/latest/time").asText()));
+                  status.has("problem") ? "Its latest cut is at" : "It can be restored up to",
+                  status.at("/latest/position").asText(),
+                  status.at("/latest/time").asText()));
     }
     if (!status.path("waived").isEmpty()) {
       text.append("The deeds of %s do not wait for it.%n".formatted(status.path("waived")));
     }
     if (status.has("problem")) {
-      text.append("Its last cut failed: %s%n".formatted(status.path("problem").asText()));
+      text.append("It has a problem: %s%n".formatted(status.path("problem").asText()));
     }
     return text.toString();
   }

@@ -1,24 +1,27 @@
 package dev.fermata.cli.backup;
 
+import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
 import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.archive.PieceFeed;
+import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.Bookmark;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
-import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.objects.StoreClients;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -29,22 +32,35 @@ import org.jspecify.annotations.Nullable;
 /** A restore from an archive. It can move its goal, which makes its cluster a standby. */
 public final class ArchiveRestore extends Restore {
   /** A standby that is far behind still tells of its progress. */
-  private static final int CUTS_AT_ONCE = 32;
+  private static final int CUTS_AT_ONCE = 512;
 
   private final Archive archive;
   private final ArchiveReader reader;
+  private final boolean lostLastCut;
   private ArchiveCut goal;
-  private boolean hasAllDeeds;
+
+  /** Whether an operator has chosen the goal, and so may take a standby back to it. */
+  private boolean chosen;
 
   /** Prepares a restore to the latest cut. */
   public ArchiveRestore(String url) {
-    archive = new Archive(StoreClients.open(url));
-    reader = new ArchiveReader(archive);
+    this(url, StoreClients.open(url));
+  }
+
+  ArchiveRestore(String url, ObjectStore opened) {
+    var store = new DistantStore(opened);
+    archive = new Archive(store);
+    reader = new ArchiveReader(archive, store::prefetch);
     var latest = archive.latest();
     if (!latest.hasManifest()) {
       throw new IllegalArgumentException("There is no archive at " + url + ", or it has no cut.");
     }
     goal = archive.restorable(latest);
+    lostLastCut =
+        goal.getNumber() < latest.getNumber() - (latest.getEnd() == ArchiveCut.End.NONE ? 0 : 1);
+    if (lostLastCut) {
+      Output.tell("The archive's last cut is damaged. The last sound one is at %s.", point());
+    }
   }
 
   static boolean isUrl(String source) {
@@ -77,6 +93,7 @@ public final class ArchiveRestore extends Restore {
       throw new IllegalArgumentException("The archive goes back only to " + oldestPoint() + ".");
     }
     goal = found;
+    chosen = true;
   }
 
   private static Predicate<ArchiveCut> isNotAfter(String point) {
@@ -103,27 +120,45 @@ public final class ArchiveRestore extends Restore {
     return latest.getEnd() == ArchiveCut.End.NONE;
   }
 
+  /** Refuses a promotion of this standby that would lose commits, or could not be finished. */
+  void requirePromotable(Client client, String heir) {
+    var bookmarks = bookmarks(client);
+    var latest = archive.latest();
+    Promotion.requireOpenTo(heir, latest);
+    goal = archive.restorable(latest);
+    requireNoneAhead(bookmarks, latest);
+    if (latest.getEnd() == ArchiveCut.End.NONE) {
+      bookmarks.forEach(ArchiveRestore::requireOpen);
+    }
+  }
+
   /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
-  public void fenceFor(String cluster, boolean neverForced) {
-    var last = archive.fenceFor(cluster, System.currentTimeMillis());
-    hasAllDeeds = Archive.hasAllDeeds(last, cluster, neverForced);
-    goal = archive.restorable(last);
-  }
-
-  /** Whether the goal has every deed that has left, but for those of {@link #waived} services. */
-  boolean hasAllDeeds() {
-    return hasAllDeeds;
-  }
-
-  List<String> waived() {
-    return goal.getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
+  Promotion fenceFor(String heir, Promotion.Word word) {
+    var promotion = Promotion.fence(archive, heir, System.currentTimeMillis(), word);
+    goal = promotion.last();
+    return promotion;
   }
 
   /**
-   * Reads all that any cut up to the goal needs, and returns the oldest point that is still kept.
+   * Reads all that any cut needs, and returns the oldest point that is still kept.
+   *
+   * @throws ObjectStore.Damaged if one of them could not be restored
    */
   public String verify() {
-    onEveryShard(shard -> reader.verify(shard, goal));
+    int shards = manifest().getShards();
+    try {
+      onShards(shards, shard -> reader.verify(shard, goal));
+    } catch (ObjectStore.Damaged e) {
+      onShards(shards, shard -> reader.verifyOnly(shard, goal));
+      throw new ObjectStore.Damaged(
+          "%s Its latest cut, at %s, does not need that, and can be restored."
+              .formatted(e.getMessage(), point()));
+    }
+    if (lostLastCut) {
+      throw new ObjectStore.Damaged(
+          "The archive is damaged, and can be restored only up to " + point() + ".");
+    }
+
     return pointOf(archive.cut(archive.latest().getOldest()));
   }
 
@@ -148,8 +183,39 @@ public final class ArchiveRestore extends Restore {
 
   @Override
   public void load(Client client, boolean lastState, LongConsumer progress) throws IOException {
-    var restore = Piece.newBuilder().setLastState(lastState).build();
-    feed(client, hasAllDeeds ? PieceFeed.closingOfPromotion(goal) : restore, progress);
+    if (!chosen) {
+      var bookmarks = bookmarks(client);
+      requireNoneAhead(bookmarks, archive.latest());
+    }
+    feed(client, Piece.newBuilder().setLastState(lastState).build(), progress);
+  }
+
+  void load(Client client, Promotion promotion) throws IOException {
+    feed(client, promotion.closing(), _ -> {});
+  }
+
+  private Collection<Bookmark> bookmarks(Client client) {
+    var bookmarks = new ConcurrentLinkedQueue<Bookmark>();
+    var steps = new Steps(client);
+    onShards(
+        client.cluster().path("shards").size(),
+        shard -> {
+          var probe = Steps.on(shard).setLoad(reader.feed(shard).probe());
+          bookmarks.add(steps.take(probe).getProgress().getBookmark());
+        });
+    return bookmarks;
+  }
+
+  /** Read the cut after the bookmarks, since another command may be following this very archive. */
+  private static void requireNoneAhead(Collection<Bookmark> bookmarks, ArchiveCut latest) {
+    for (var at : bookmarks) {
+      if (at.hasPosition() && SerialOrder.isBefore(Archive.positionOf(latest), at.getPosition())) {
+        throw new IllegalArgumentException(
+            ("That standby has loaded commits up to %s, and this archive ends before that, at %s. Nothing was changed."
+                    + " Name the archive that it follows, or give up those commits with 'fermata restore --at'.")
+                .formatted(SerialOrder.text(at.getPosition()), pointOf(latest)));
+      }
+    }
   }
 
   private void feed(Client client, @Nullable Piece closing, LongConsumer meter) throws IOException {
@@ -162,7 +228,8 @@ public final class ArchiveRestore extends Restore {
     } else if (shards < manifest().getShards()) {
       steps.take(BackupRequest.newBuilder().setGrow(manifest().getShards()));
     }
-    onEveryShard(
+    onShards(
+        manifest().getShards(),
         shard -> {
           var feed = reader.feed(shard);
           for (var piece = feed.probe(); piece != null; ) {
@@ -175,19 +242,25 @@ public final class ArchiveRestore extends Restore {
   }
 
   private void requireOpenOrAtGoal(Bookmark at, boolean closes) {
-    if (closes && PieceFeed.isClosed(at) && !at.getPosition().equals(Archive.positionOf(goal))) {
+    if (closes && !at.getPosition().equals(Archive.positionOf(goal))) {
+      requireOpen(at);
+    }
+  }
+
+  private static void requireOpen(Bookmark at) {
+    if (PieceFeed.isClosed(at)) {
       throw new IllegalStateException(
           "An earlier restore of this cluster got as far as its last step. Finish it with 'fermata restore --at %s'."
               .formatted(SerialOrder.text(at.getPosition())));
     }
   }
 
-  private void onEveryShard(IntConsumer work) {
+  private static void onShards(int shards, IntConsumer work) {
     var threads = Executors.newFixedThreadPool(Steps.SHARDS_AT_ONCE, Thread.ofVirtual().factory());
     try (threads) {
       Steps.await(
           CompletableFuture.allOf(
-              IntStream.range(0, manifest().getShards())
+              IntStream.range(0, shards)
                   .mapToObj(shard -> CompletableFuture.runAsync(() -> work.accept(shard), threads))
                   .toArray(CompletableFuture[]::new)));
     }

@@ -1,7 +1,8 @@
 package dev.fermata.cli.backup;
 
 import dev.fermata.cli.options.Output;
-import dev.fermata.core.archive.CutLease;
+import dev.fermata.core.archive.Promotion;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "promote",
     description = {
       "Makes a standby serve, in place of the cluster that writes its archive. This cannot be undone.",
-      "It fences that cluster through the archive, so that it sends no new deed.",
+      "It fences that cluster through the archive, and waits until that can no longer act.",
       "With --peers or --dir it needs no standby, and first restores the archive there."
     },
     footer = {
@@ -35,11 +36,18 @@ public final class PromoteCommand implements Callable<Integer> {
               + " pause as after a restore if the last cut is over 10 minutes old.")
   private boolean neverForced;
 
+  @Option(
+      names = "--original",
+      description =
+          "Your word that this is the very store that the old cluster wrote to, under another address."
+              + " Without it, workflows pause as after a restore if it may be a copy.")
+  private boolean original;
+
   @Mixin private RestoreTarget target = new RestoreTarget();
   @Mixin private Output output = new Output();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     var restore = new ArchiveRestore(url);
     restore.requireSound(target.services);
     try (var client = target.namesNodes() ? target.found(restore) : target.connect()) {
@@ -49,28 +57,40 @@ public final class PromoteCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "That cluster is no standby of this archive, or serves already. Nothing was changed.");
       }
+      var heir = cluster.path("id").asText();
+      restore.requirePromotable(client, heir);
       restore.follow(client, new Meter());
-      restore.fenceFor(cluster.path("id").asText(), neverForced);
+      var promotion = restore.fenceFor(heir, new Promotion.Word(neverForced, original));
+      long fencedAtNanos = System.nanoTime();
       Output.tell(
-          restore.hasAllDeeds() ? "The old cluster is fenced at %s." : "The archive ends at %s.",
-          restore.point());
-      restore.load(client, false, _ -> {});
+          "The archive ends at %s. Waiting %d s for the old cluster's lease to run out...",
+          restore.point(), Promotion.WAIT.toSeconds());
+      restore.load(client, promotion);
+      Thread.sleep(Promotion.WAIT.minusNanos(System.nanoTime() - fencedAtNanos));
       target.finish(restore, client);
       var position = SerialOrder.text(restore.manifest().getOrigin().getPosition());
-      var result = new Result(cluster.path("id").asText(), position);
+      var result = new Result(heir, position);
       output.print(
           result,
           _ ->
               "Cluster %s serves. What the old one committed above %s is lost.%n%s"
                   .formatted(result.cluster, position, target.place()));
-    }
-    if (!restore.hasAllDeeds()) {
-      Output.tell(
-          "The archive was stopped, was promoted before, or had no cut in the last %d minutes. %s",
-          CutLease.LENGTH.toMinutes(), RestoreCommand.PAUSES);
-    } else if (!restore.waived().isEmpty()) {
-      Output.tell("For the services %s only: %s", restore.waived(), RestoreCommand.PAUSES);
+      tellWhatIsKnown(promotion);
     }
     return 0;
+  }
+
+  private static void tellWhatIsKnown(Promotion promotion) {
+    if (!promotion.doubt().isEmpty()) {
+      Output.tell(
+          "%s So the old cluster may still serve: make sure that it is stopped. As for the new one: %s",
+          promotion.doubt(), RestoreCommand.PAUSES);
+      return;
+    }
+    Output.tell("The old cluster is fenced.");
+    var waived = promotion.last().getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
+    if (!waived.isEmpty()) {
+      Output.tell("For the services %s only: %s", waived, RestoreCommand.PAUSES);
+    }
   }
 }

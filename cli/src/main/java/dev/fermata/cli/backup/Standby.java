@@ -21,9 +21,9 @@ record Standby(ArchiveRestore restore, Client client) {
   void follow() throws IOException, InterruptedException {
     var loaded = "";
     var tellAt = Instant.MIN;
-    while (true) {
+    for (boolean goesOn = true; ; ) {
       try {
-        boolean goesOn = restore.advance();
+        goesOn = restore.advance();
         if (restore.point().equals(loaded)) {
           Thread.sleep(POLL);
         } else {
@@ -41,6 +41,12 @@ record Standby(ArchiveRestore restore, Client client) {
       } catch (ObjectStore.Unavailable | UnknownOutcomeException e) {
         Output.tell("%s Trying again.", e.getMessage());
         Thread.sleep(RETRY_PAUSE);
+      } catch (ObjectStore.Damaged e) {
+        if (!goesOn) {
+          throw e;
+        }
+        Output.tell("%s Waiting for its cluster to write a new image.", e.getMessage());
+        Thread.sleep(TELL_EVERY);
       } catch (RefusedException e) {
         if (client.cluster().path("restoring").asBoolean()) {
           throw e;

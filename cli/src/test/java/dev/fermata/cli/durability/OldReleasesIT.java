@@ -111,7 +111,15 @@ class OldReleasesIT {
     Commands.run("tar", "-xzf", FIXTURES + "/" + release + "/archive.tar.gz", "-C", archive);
     var nodes = dir.resolve("nodes");
     var promotion =
-        fermata("promote", "file:" + archive, "--never-forced", "--dir", nodes, "--port", 0);
+        fermata(
+            "promote",
+            "file:" + archive,
+            "--never-forced",
+            "--original",
+            "--dir",
+            nodes,
+            "--port",
+            0);
     cluster = LocalCluster.up(Plan.of(nodes));
     client = Client.of(cluster.urls());
     promotion.succeeds();

@@ -4,6 +4,7 @@ import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ControlRequest;
 import java.util.HashSet;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the archives that were stopped by force, once their stores answer again. Such an archive
- * lacks later deeds, and only its end tells a promotion to pause.
+ * lacks later deeds, and only its end tells a promotion so. If one was promoted meanwhile, that
+ * fences this cluster.
  */
 final class AbandonedArchives {
   private static final long RETRY_MILLIS = 2_000;
@@ -35,7 +37,7 @@ final class AbandonedArchives {
   void tick(ArchiveSettings settings) {
     for (var url : settings.getAbandonedList()) {
       if (busy.add(url)) {
-        access.use(url, Archive::stop, _ -> forget(url), _ -> rest(url));
+        access.use(url, Archive::stop, end -> forget(url, end), _ -> rest(url));
       }
     }
   }
@@ -46,13 +48,16 @@ final class AbandonedArchives {
     }
   }
 
-  private void forget(String url) {
+  private void forget(String url, ArchiveCut.End end) {
     var present = router.view().getArchive();
     var wanted = present.toBuilder().clearAbandoned();
     present.getAbandonedList().stream().filter(it -> !it.equals(url)).forEach(wanted::addAbandoned);
     close();
     forgetting =
-        ControlRequests.control(router, ControlRequest.newBuilder().setArchive(wanted), _ -> {});
+        end == ArchiveCut.End.FENCED
+            ? FenceWatch.report(router, wanted.setUrl(url).build(), end, () -> {})
+            : ControlRequests.control(
+                router, ControlRequest.newBuilder().setArchive(wanted), _ -> {});
     rest(url);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fermata.core.port.ObjectStore;
+import dev.fermata.core.port.ObjectStore.Damaged;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchivedImage;
@@ -12,7 +13,6 @@ import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Position;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4CompressorWithLength;
@@ -28,21 +28,26 @@ import org.jspecify.annotations.Nullable;
  * latest one. So the cuts form one chain, however many writers there are.
  */
 public record Archive(ObjectStore store) {
-  /** An object that the archive must have is missing, or is not what was written. */
-  public static final class Damaged extends IllegalStateException {
-    private static final long serialVersionUID = 1;
-
-    Damaged(String problem) {
-      super("The archive is damaged: " + problem + ".");
-    }
-  }
 
   /** Names the cluster. */
   private static final String OWNER = "owner";
 
+  /** A promotion creates this first. While it is there, no node gets an {@link ArchiveLease}. */
+  private static final String FENCE = "fence";
+
   private static final String CUTS = "cuts";
-  private static final int DELETED_AT_ONCE = 500;
+
+  /** Each listing of a folder reads all of its names, so there must be few. */
+  private static final int DELETED_AT_ONCE = 10_000;
+
+  /** A search for a sound cut gives up after so many damaged ones. */
+  private static final int MAX_DAMAGED_IN_A_ROW = 64;
+
   private static final HexFormat HEX = HexFormat.of();
+
+  static Damaged damage(String problem) {
+    return new Damaged("The archive is damaged: " + problem + ".");
+  }
 
   public static Position positionOf(ArchiveCut cut) {
     return cut.getManifest().getOrigin().getPosition();
@@ -72,58 +77,137 @@ public record Archive(ObjectStore store) {
     if (write(OWNER, owner)) {
       return "That store ignores conditional writes, so a promotion could not fence this cluster.";
     }
-    return latest().getEnd() == ArchiveCut.End.NONE
+    return !isFenced() && latest().getEnd() == ArchiveCut.End.NONE
         ? ""
         : "That archive has ended. Name an empty place.";
   }
 
-  /** The latest cut, or one with the number 0 if there is none yet. */
-  public ArchiveCut latest() {
-    var names = store.list(CUTS, "", 1);
-    return latestFrom(
-        names.isEmpty()
-            ? ArchiveCut.getDefaultInstance()
-            : read(CUTS + "/" + names.getFirst(), ArchiveCut.parser()),
-        Integer.MAX_VALUE);
+  /** See {@link ObjectStore.Stat#identity}. */
+  String identity() {
+    return stat(OWNER).identity();
   }
 
-  /** Follows the chain for so many cuts at most. For a few, that is cheaper than a listing. */
-  public ArchiveCut latestFrom(ArchiveCut known, int most) {
-    var latest = known;
-    for (int i = 0; i < most; i++) {
-      var next = find(nameOfCut(latest.getNumber() + 1), ArchiveCut.parser());
-      if (next == null) {
-        break;
-      }
-      latest = next;
+  /** When a cut was written, by the store's clock. */
+  long writtenAtMillis(long cut) {
+    return stat(nameOfCut(cut)).writtenAtMillis();
+  }
+
+  private ObjectStore.Stat stat(String name) {
+    var stat = store.stat(name);
+    if (stat == null) {
+      throw damage(name + " is missing");
     }
-    return latest;
+    return stat;
+  }
+
+  /**
+   * A cut that was the latest at some moment of this call, or one with the number 0 if there is
+   * none yet. For one that is damaged, it is the last sound one under that number, and without
+   * shards.
+   */
+  public ArchiveCut latest() {
+    var names = store.list(CUTS, "f", 1); // A stray file, such as .DS_Store, is no cut.
+    return orStandIn(lastFrom(names.isEmpty() ? 0 : numberOf(names.getFirst()), Integer.MAX_VALUE));
+  }
+
+  /** The same without a listing, given the number of a recent cut. */
+  ArchiveCut latestNear(long number) {
+    return has(number) ? orStandIn(lastFrom(number, Integer.MAX_VALUE)) : latest();
+  }
+
+  /** Follows the chain for so many cuts at most. */
+  public ArchiveCut latestFrom(ArchiveCut known, int most) {
+    long last = lastFrom(known.getNumber(), most);
+    return last == known.getNumber() ? known : orStandIn(last);
+  }
+
+  /**
+   * An exponential search, which ends however fast the cuts come. It takes two misses for the end,
+   * so that one lost cut hides no later one.
+   */
+  private long lastFrom(long known, int most) {
+    long found = known;
+    for (long step = 1, misses = 0; step <= most && misses < 2; step *= 2) {
+      if (has(known + step)) {
+        found = known + step;
+        misses = 0;
+      } else {
+        misses++;
+      }
+    }
+    for (long missing = known + Math.min(most + 1L, 2 * (found - known)); missing - found > 1; ) {
+      long middle = (found + missing) / 2;
+      if (has(middle)) {
+        found = middle;
+      } else {
+        missing = middle;
+      }
+    }
+    return found;
+  }
+
+  private ArchiveCut orStandIn(long number) {
+    var sound = number == 0 ? ArchiveCut.getDefaultInstance() : soundUpTo(number);
+    return sound.getNumber() == number
+        ? sound
+        : sound.toBuilder().setNumber(number).clearShards().build();
+  }
+
+  private ArchiveCut soundUpTo(long number) {
+    try {
+      return cut(number);
+    } catch (Damaged e) {
+      for (long earlier = number - 1;
+          earlier > Math.max(0, number - MAX_DAMAGED_IN_A_ROW);
+          earlier--) {
+        var cut = soundCut(earlier);
+        if (cut != null) {
+          return cut;
+        }
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable ArchiveCut soundCut(long number) {
+    try {
+      return cut(number);
+    } catch (Damaged _) {
+      return null;
+    }
   }
 
   /** False once the retention has deleted it, and perhaps its successors. */
   public boolean has(ArchiveCut cut) {
-    return store.get(nameOfCut(cut.getNumber())) != null;
+    return has(cut.getNumber());
+  }
+
+  private boolean has(long cut) {
+    return cut > 0 && store.stat(nameOfCut(cut)) != null;
   }
 
   public ArchiveCut cut(long number) {
     return read(nameOfCut(number), ArchiveCut.parser());
   }
 
-  /** The cut itself, or the one before if this one only ends the archive. */
+  /** The cut itself, or the last sound one before it if it only ends the archive, or is damaged. */
   public ArchiveCut restorable(ArchiveCut cut) {
-    return cut.getEnd() == ArchiveCut.End.NONE ? cut : cut(cut.getNumber() - 1);
+    return cut.getShardsCount() > 0 || !cut.hasManifest() ? cut : soundUpTo(cut.getNumber() - 1);
   }
 
-  /** Bisects the cuts that are kept for the last one that passes. Null if the oldest does not. */
+  /** Bisects the sound cuts that are kept for the last one that passes. Null if none does. */
   public @Nullable ArchiveCut lastThat(ArchiveCut latest, Predicate<ArchiveCut> passes) {
     ArchiveCut found = null;
     for (long low = latest.getOldest(), high = latest.getNumber(); low <= high; ) {
-      var middle = cut((low + high) / 2);
-      if (passes.test(middle)) {
-        found = middle;
-        low = middle.getNumber() + 1;
+      long middle = (low + high) / 2;
+      var cut = middle == low ? soundCut(middle) : soundUpTo(middle);
+      if (cut == null || cut.getNumber() < low) {
+        low = middle + 1;
+      } else if (passes.test(cut)) {
+        found = cut;
+        low = middle + 1;
       } else {
-        high = middle.getNumber() - 1;
+        high = cut.getNumber() - 1;
       }
     }
     return found;
@@ -134,24 +218,27 @@ public record Archive(ObjectStore store) {
     return write(nameOfCut(cut.getNumber()), cut);
   }
 
-  /** Fences the archive for the cluster that takes over, unless it has ended. Returns its end. */
+  /** Whether a promotion has begun. The node that asks need not be able to read what it wrote. */
+  boolean isFenced() {
+    return store.stat(FENCE) != null;
+  }
+
+  /**
+   * Fences the archive for the cluster that takes over, unless it has ended. Returns its end. A
+   * cluster that is nearer to the store would win every race for the next cut, but stops at the
+   * fence.
+   */
   public ArchiveCut fenceFor(String heir, long wallMillis) {
+    write(FENCE, Origin.newBuilder().setCluster(heir).build());
     var fence = ArchiveCut.newBuilder().setEnd(ArchiveCut.End.FENCED).setHeir(heir);
     return end(fence.setFencedWallMillis(wallMillis).build());
   }
 
-  /**
-   * Whether an archive with this end gives that cluster every deed that has left, but for those of
-   * waived services.
-   *
-   * @param neverForced an operator's word that it was not stopped by force
-   */
-  public static boolean hasAllDeeds(ArchiveCut end, String cluster, boolean neverForced) {
-    return end.getHeir().equals(cluster) && (neverForced || CutLease.heldAt(end));
-  }
-
-  ArchiveCut stop() {
-    return end(ArchiveCut.newBuilder().setEnd(ArchiveCut.End.STOPPED).build());
+  /** Records that the cluster goes on without it, unless a promotion was first. Returns which. */
+  ArchiveCut.End stop() {
+    return isFenced()
+        ? ArchiveCut.End.FENCED
+        : end(ArchiveCut.newBuilder().setEnd(ArchiveCut.End.STOPPED).build()).getEnd();
   }
 
   private ArchiveCut end(ArchiveCut how) {
@@ -177,15 +264,16 @@ public record Archive(ObjectStore store) {
 
   /** The same for the cuts before this one. */
   boolean pruneCuts(long kept) {
-    return delete(CUTS, store.list(CUTS, descending(kept), DELETED_AT_ONCE));
+    return delete(CUTS, descending(kept), name -> numberOf(name) > 0 && numberOf(name) < kept);
   }
 
   private boolean deleteBefore(String folder, String kept) {
-    var names = store.list(folder, "", DELETED_AT_ONCE).stream();
-    return delete(folder, names.filter(name -> name.compareTo(kept) < 0).toList());
+    return delete(folder, "", name -> name.compareTo(kept) < 0);
   }
 
-  private boolean delete(String folder, List<String> names) {
+  /** A listing only proposes names. Each is judged here, since stores differ in what they list. */
+  private boolean delete(String folder, String after, Predicate<String> isUnneeded) {
+    var names = store.list(folder, after, DELETED_AT_ONCE).stream().filter(isUnneeded).toList();
     names.forEach(name -> store.delete(folder + "/" + name));
     return names.size() == DELETED_AT_ONCE;
   }
@@ -211,13 +299,18 @@ public record Archive(ObjectStore store) {
     return "images/" + shard;
   }
 
-  private static String nameOfCut(long number) {
+  static String nameOfCut(long number) {
     return CUTS + "/" + descending(number);
   }
 
   /** A store lists only upwards, so the latest cut has the lowest name. */
   private static String descending(long number) {
     return HEX.toHexDigits(~number);
+  }
+
+  /** The number of the cut with this name, or 0 if no cut has such a name. */
+  private static long numberOf(String name) {
+    return name.matches("f[0-9a-f]{15}") ? ~HexFormat.fromHexDigitsToLong(name) : 0;
   }
 
   /** Returns false if the name is taken. */
@@ -231,7 +324,7 @@ public record Archive(ObjectStore store) {
   <T> T read(String name, Parser<T> parser) {
     T found = find(name, parser);
     if (found == null) {
-      throw new Damaged(name + " is missing");
+      throw damage(name + " is missing");
     }
     return found;
   }
@@ -243,7 +336,7 @@ public record Archive(ObjectStore store) {
     }
     int length = object.length - Integer.BYTES;
     if (length < 0 || ByteBuffer.wrap(object).getInt(length) != checksum(name, object, length)) {
-      throw new Damaged(name + " fails its checksum, unless it is encrypted and needs its key");
+      throw damage(name + " fails its checksum, unless it is encrypted and needs its key");
     }
     var unpacker = new LZ4DecompressorWithLength(LZ4Factory.fastestInstance().safeDecompressor());
     return Stored.parse(parser, unpacker.decompress(object, 0, length));

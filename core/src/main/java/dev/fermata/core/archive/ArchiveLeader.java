@@ -17,7 +17,6 @@ import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.SealCut;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's part in the archive. It is made when it is first needed. */
@@ -38,6 +37,11 @@ public final class ArchiveLeader {
 
     List<Intent> callsGivenBy(String workflow, long nonce);
 
+    /** Whether the shard may act: it is not read-only, and holds the {@link ArchiveLease}. */
+    boolean isOpen();
+
+    boolean isReadOnly();
+
     /** Calls back once their services' rates allow these calls. */
     void pace(List<Intent> calls, Runnable then);
   }
@@ -52,7 +56,7 @@ public final class ArchiveLeader {
   private final Loop loop;
   private final ArchiveAccess access;
   private final DeedGate gate;
-  private final FenceWatch fenceWatch;
+  private final ArchiveLease lease;
   private final @Nullable Cutter cutter;
   private final @Nullable AbandonedArchives abandoned;
   private @Nullable LogShipper shipper;
@@ -66,7 +70,8 @@ public final class ArchiveLeader {
       Router router,
       Loop loop,
       Sequencer positions,
-      ObjectStores stores) {
+      ObjectStores stores,
+      ArchiveLease lease) {
     this.shard = shard;
     this.host = host;
     this.log = log;
@@ -74,9 +79,9 @@ public final class ArchiveLeader {
     this.router = router;
     this.loop = loop;
     this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
-    this.fenceWatch = new FenceWatch(router, loop, access);
+    this.lease = lease;
     this.gate = new DeedGate(host, loop, () -> router.view().getArchive().getCutMillis());
-    this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host::confirm) : null;
+    this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host) : null;
     this.abandoned = shard == 0 ? new AbandonedArchives(router, loop, access) : null;
   }
 
@@ -87,10 +92,10 @@ public final class ArchiveLeader {
       case AWAIT -> gate.await(request.getAwait(), reply);
       case WRITTEN -> {
         gate.onWritten(request.getWritten());
-        fenceWatch.onCut();
         reply.accept(problem(""));
       }
-      case EXPLAIN, KIND_NOT_SET -> reply.accept(problem(cutter == null ? "" : cutter.problem()));
+      case EXPLAIN, KIND_NOT_SET ->
+          host.confirm(() -> reply.accept(cutter == null ? problem("") : cutter.explain()));
     }
   }
 
@@ -104,7 +109,6 @@ public final class ArchiveLeader {
       round.cut.abandon();
     }
     gate.tick();
-    fenceWatch.tick(settings);
     if (cutter != null) {
       cutter.tick();
     }
@@ -115,7 +119,6 @@ public final class ArchiveLeader {
 
   public void close() {
     access.close();
-    fenceWatch.close();
     rest();
     if (cutter != null) {
       cutter.close();
@@ -136,10 +139,12 @@ public final class ArchiveLeader {
     var known = host.mark();
     if (request.getMark().getSettingsSince() < known.getSettingsSince()) {
       reply.accept(problem("the archive's settings have changed"));
-    } else if (shipper == null || !shipper.url.equals(request.getUrl())) {
+    } else if (shipper == null || !shipper.url.equals(request.getUrl()) || !hasLease(request)) {
       checkStore(request, reply);
     } else {
       var mark = request.getMark().toBuilder().setKeepAbove(shipper.needsAbove(request));
+      boolean same = known.getSettingsSince() == mark.getSettingsSince();
+      mark.setWrittenCut(Math.max(same ? known.getWrittenCut() : 0, request.getNumber() - 1));
       if (mark.getWallMillis() == 0) {
         mark.setWallMillis(known.hasRule() ? known.getWallMillis() : loop.wallMillis());
       }
@@ -152,14 +157,25 @@ public final class ArchiveLeader {
     }
   }
 
+  /** Without it, logging the request's mark would close the shard. */
+  private boolean hasLease(OpenCut request) {
+    return lease.covers(request.getMark().getSettingsSince(), loop.millis());
+  }
+
   /** This node may see another folder at that path, or have another key. */
   private void checkStore(OpenCut request, Consumer<ArchiveResponse> reply) {
     var url = request.getUrl();
     var node = router.self().getNode();
-    access.use(
+    lease.renew(
+        access,
         url,
-        Function.identity(),
-        _ -> {
+        request.getMark().getSettingsSince(),
+        loop.millis(),
+        fenced -> {
+          if (!hasLease(request)) {
+            reply.accept(problem(fenced ? "the archive is fenced" : "the store is too slow"));
+            return;
+          }
           if (shipper == null || !shipper.url.equals(url)) {
             rest();
             shipper = new LogShipper(url, shard, host, log, access, loop);
@@ -185,8 +201,7 @@ public final class ArchiveLeader {
       round = new Round(request, gate.onOpened(), log.appliedIndex(), cuts.open(), loop.millis());
     }
     var opened = ArchiveResponse.newBuilder().setTicket(round.ticket);
-    reply.accept(
-        opened.setShards(host.shardsAtLastSplit()).setWallMillis(loop.wallMillis()).build());
+    reply.accept(opened.setShards(host.shardsAtLastSplit()).build());
   }
 
   private boolean isOvertaken(OpenCut request) {
@@ -214,7 +229,12 @@ public final class ArchiveLeader {
                     opened.request,
                     opened.index,
                     tail.get(),
-                    part -> reply.accept(ArchiveResponse.newBuilder().setSealed(part).build()),
+                    part ->
+                        reply.accept(
+                            ArchiveResponse.newBuilder()
+                                .setSealed(part)
+                                .setWallMillis(loop.wallMillis())
+                                .build()),
                     why -> reply.accept(problem(why)));
               }
             }));

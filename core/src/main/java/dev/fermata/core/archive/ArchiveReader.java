@@ -1,22 +1,31 @@
 package dev.fermata.core.archive;
 
+import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchivedImage;
 import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.Piece;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 
 /** Reads an archive for a restore or a check. Its feeds may be used on a thread each. */
 public final class ArchiveReader {
   /** All shards read the same cuts, at about the same time. */
-  private static final int CACHED_CUTS = 64;
+  private static final int CACHED_CUTS = 256;
 
   private final Archive archive;
+  private final Consumer<String> prefetch;
   private final AtomicReferenceArray<ArchiveCut> cuts = new AtomicReferenceArray<>(CACHED_CUTS);
 
   public ArchiveReader(Archive archive) {
+    this(archive, _ -> {});
+  }
+
+  /** Tells {@code prefetch} the names of the objects that it will soon read. */
+  public ArchiveReader(Archive archive, Consumer<String> prefetch) {
     this.archive = archive;
+    this.prefetch = prefetch;
   }
 
   public PieceFeed feed(int shard) {
@@ -26,14 +35,14 @@ public final class ArchiveReader {
   /**
    * Reads all that a shard needs for any cut that is kept, up to the given one.
    *
-   * @throws Archive.Damaged if one of them could not be restored
+   * @throws ObjectStore.Damaged if one of them could not be restored
    */
   public void verify(int shard, ArchiveCut latest) {
     for (var known = latest; ; ) {
       try {
         readAll(shard, known);
         return;
-      } catch (Archive.Damaged e) {
+      } catch (ObjectStore.Damaged e) {
         var now = latest(); // The retention goes on meanwhile.
         if (now.getOldest() <= known.getOldest()) {
           throw e;
@@ -43,11 +52,17 @@ public final class ArchiveReader {
     }
   }
 
+  /** Reads all that a shard needs for this one cut. */
+  public void verifyOnly(int shard, ArchiveCut cut) {
+    drain(feed(shard), LoadProgress.getDefaultInstance(), cut);
+  }
+
   private void readAll(int shard, ArchiveCut latest) {
     var follower = feed(shard);
     var progress = LoadProgress.getDefaultInstance();
     var image = ArchivedImage.getDefaultInstance();
     for (long number = latest.getOldest(); number <= latest.getNumber(); number++) {
+      follower.readAhead.moveTo(number, latest.getNumber());
       var cut = cut(number);
       if (shard < cut.getShardsCount()) {
         if (progress.getPieces() > 0 && !image.equals(cut.getShards(shard).getImage())) {
@@ -79,6 +94,17 @@ public final class ArchiveReader {
       cuts.set(slot, cut);
     }
     return cut;
+  }
+
+  void prefetchCut(long number) {
+    var cut = cuts.get((int) (number % CACHED_CUTS));
+    if (cut == null || cut.getNumber() != number) {
+      prefetch(Archive.nameOfCut(number));
+    }
+  }
+
+  void prefetch(String object) {
+    prefetch.accept(object);
   }
 
   LogSpan open(LogSpan span) {

@@ -21,7 +21,6 @@ import dev.fermata.core.schema.SealCut;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,17 +44,22 @@ final class Cutter {
   private final Loop loop;
   private final Sequencer positions;
   private final ArchiveAccess access;
-  private final Consumer<Runnable> confirm;
+  private final ArchiveLeader.Host host;
   private final Pruner pruner;
+  private final ArchiveScrubber scrubber;
   private final List<PendingRequest> requests = new ArrayList<>();
 
   /** The shards that have yet to answer. */
   private final BitSet awaited = new BitSet();
 
+  /** For each shard that has answered, its wall clock less this node's monotonic one. */
+  private final List<Long> clockOffsets = new ArrayList<>();
+
   /** Null if it must be read from the archive. */
   private @Nullable ArchiveCut latest;
 
   private ArchiveSettings settings = ArchiveSettings.getDefaultInstance();
+  private String storeIdentity = "";
   private String problem = "";
   private boolean busy;
   private long beganAtMillis;
@@ -66,22 +70,34 @@ final class Cutter {
       Loop loop,
       Sequencer positions,
       ArchiveAccess access,
-      Consumer<Runnable> confirm) {
+      ArchiveLeader.Host host) {
     this.router = router;
     this.loop = loop;
     this.positions = positions;
     this.access = access;
-    this.confirm = confirm;
+    this.host = host;
+    this.scrubber = new ArchiveScrubber(access, loop.random());
     this.pruner = new Pruner(access, loop);
     this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
   }
 
-  /** Why the present try at a cut is overdue, or else why the last one failed, or "". */
-  String problem() {
+  /** Says what is wrong, or else which cut is the latest. */
+  ArchiveResponse explain() {
+    var response = ArchiveResponse.newBuilder().setProblem(problem());
+    if (latest != null && problem().isEmpty() && settings.equals(router.view().getArchive())) {
+      response.setLatest(latest.toBuilder().clearShards());
+    }
+    return response.build();
+  }
+
+  /**
+   * Why the present try at a cut is overdue, why the last one failed, or what is damaged; or "".
+   */
+  private String problem() {
     boolean overdue = loop.millis() - beganAtMillis > ShardTimings.MAX_OPEN_CUT_MILLIS;
     return overdue && !awaited.isEmpty()
         ? "shard %d has no leader, or waits for the store".formatted(awaited.nextSetBit(0))
-        : problem;
+        : problem.isEmpty() ? scrubber.problem() : problem;
   }
 
   void tick() {
@@ -89,7 +105,7 @@ final class Cutter {
       busy = true;
       beganAtMillis = loop.millis();
       // A deposed cutter may know a cut so old that its successor has been pruned.
-      confirm.accept(() -> requests.add(ControlRequests.refresh(router, this::begin)));
+      host.confirm(() -> requests.add(ControlRequests.refresh(router, this::begin)));
     }
   }
 
@@ -97,7 +113,7 @@ final class Cutter {
     requests.forEach(PendingRequest::cancel);
   }
 
-  private static boolean isWanted(ArchiveSettings settings) {
+  static boolean isWanted(ArchiveSettings settings) {
     return settings.getState() == State.RUNNING || settings.getState() == State.STOPPING;
   }
 
@@ -110,21 +126,37 @@ final class Cutter {
     if (!isWanted(settings)) {
       end("");
     } else if (settings.getState() == State.STOPPING) {
-      use(Archive::stop, this::goOnFrom);
+      use(Archive::stop, this::report);
     } else if (latest == null) {
-      use(Archive::latest, this::goOnFrom);
+      findLatest();
     } else {
       goOnFrom(latest);
     }
+  }
+
+  private void findLatest() {
+    record Found(ArchiveCut latest, String identity) {}
+    var mark = host.mark();
+    long known = mark.getSettingsSince() == settings.getSince() ? mark.getWrittenCut() : 0;
+    use(
+        archive -> new Found(archive.latestNear(known), archive.identity()),
+        found -> {
+          storeIdentity = found.identity;
+          goOnFrom(found.latest);
+        });
   }
 
   private void goOnFrom(ArchiveCut previous) {
     latest = previous;
     if (previous.getEnd() == ArchiveCut.End.NONE) {
       open(previous);
-      return;
+    } else {
+      report(previous.getEnd());
     }
-    requests.add(FenceWatch.report(router, settings, previous, () -> end("")));
+  }
+
+  private void report(ArchiveCut.End how) {
+    requests.add(FenceWatch.report(router, settings, how, () -> end("")));
   }
 
   private void open(ArchiveCut previous) {
@@ -148,7 +180,8 @@ final class Cutter {
           if (shard < previous.getShardsCount()) {
             request
                 .getOpenBuilder()
-                .setPrevious(previous.getShards(shard).toBuilder().clearSpans());
+                .setPrevious(previous.getShards(shard).toBuilder().clearSpans())
+                .setReplaceImage(scrubber.isSpoiled(previous.getShards(shard).getImage()));
           }
           return request;
         },
@@ -157,7 +190,7 @@ final class Cutter {
               ArchiveCut.newBuilder()
                   .setNumber(open.getNumber())
                   .setManifest(Backups.manifest(router.view()))
-                  .setWallMillis(medianClock(opened))
+                  .setStoreIdentity(storeIdentity)
                   .setOldest(pruner.oldestToKeep(settings, previous))
                   .setSettingsSince(settings.getSince())
                   .addAllWaived(settings.getWaivedList());
@@ -166,9 +199,9 @@ final class Cutter {
   }
 
   /** So that one wrong clock neither misdates a cut nor makes the retention delete early. */
-  private static long medianClock(List<ArchiveResponse> opened) {
-    var clocks = opened.stream().mapToLong(ArchiveResponse::getWallMillis).sorted().toArray();
-    return clocks[(clocks.length - 1) / 2];
+  private long medianClock() {
+    return loop.millis()
+        + clockOffsets.stream().sorted().toList().get((clockOffsets.size() - 1) / 2);
   }
 
   private void seal(ArchiveCut.Builder cut, List<ArchiveResponse> opened, Position position) {
@@ -178,6 +211,7 @@ final class Cutter {
         opened.size(),
         shard -> ArchiveRequest.newBuilder().setSeal(seal.setTicket(opened.get(shard).getTicket())),
         parts -> {
+          cut.setWallMillis(medianClock()); // Only now is it later than all that the cut has.
           parts.forEach(response -> cut.addShards(response.getSealed()));
           requests.add(ControlRequests.refresh(router, () -> append(cut, opened)));
         });
@@ -206,6 +240,7 @@ final class Cutter {
       return;
     }
     latest = cut;
+    scrubber.onCut(settings.getUrl(), cut);
     end("");
     for (int shard = 0; shard < opened.size(); shard++) {
       ask(shard, ArchiveRequest.newBuilder().setWritten(opened.get(shard).getTicket()), _ -> {});
@@ -219,6 +254,7 @@ final class Cutter {
       Consumer<List<ArchiveResponse>> then) {
     var responses = new TreeMap<Integer, ArchiveResponse>();
     awaited.set(0, shards);
+    clockOffsets.clear();
     for (int shard = 0; shard < shards; shard++) {
       int asked = shard;
       ask(
@@ -227,28 +263,17 @@ final class Cutter {
           response -> {
             responses.put(asked, response);
             awaited.clear(asked);
+            clockOffsets.add(response.getWallMillis() - loop.millis());
             if (responses.size() == shards) {
               responses.entrySet().stream()
                   .filter(it -> !it.getValue().getProblem().isEmpty())
                   .findFirst()
                   .ifPresentOrElse(
-                      it ->
-                          lookForAFence("shard " + it.getKey() + ": " + it.getValue().getProblem()),
+                      it -> end("shard " + it.getKey() + ": " + it.getValue().getProblem()),
                       () -> then.accept(List.copyOf(responses.values())));
             }
           });
     }
-  }
-
-  /** Ends a try that did not get as far as its own write, which would have met a fence. */
-  private void lookForAFence(String why) {
-    var known = Objects.requireNonNull(latest);
-    use(
-        archive -> archive.latestFrom(known, 1),
-        found -> {
-          latest = found;
-          end(why);
-        });
   }
 
   private void ask(int shard, ArchiveRequest.Builder request, Consumer<ArchiveResponse> then) {

@@ -1,26 +1,45 @@
 package dev.fermata.core.archive;
 
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.service.Prepares;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Tells senders which calls of a grant are still theirs: those of deeds, once the archive has that
- * grant. Cuts get consecutive tickets as they are opened, from a random first one, so another
- * leader's mean nothing here.
+ * Decides whether a call that has been granted may leave. A sender needs no word from here only for
+ * a grant that is fresh, and that {@linkplain #needsCut needs no cut}. It is told to send, to wait,
+ * or to hand its calls back. Cuts get consecutive tickets as they are opened, from a random first
+ * one, so another leader's mean nothing here.
  *
  * <p>Invariant: a grant is called archived only once a cut is written that was opened after its
  * sender first asked. Its sender asks only after the grant was applied, so that cut has it.
+ *
+ * <p>Invariant: a shard that is {@linkplain ArchiveLeader.Host#isOpen closed} grants no call and
+ * lets none go. So none leaves later than {@link #LEAVES_WITHIN_MILLIS} after it has closed.
  */
-final class DeedGate {
+public final class DeedGate {
+  /** A sender acts on no word of its home that is older than this, however slow that home is. */
+  public static final long MAX_WORD_AGE_MILLIS = 4_000;
+
+  public static final long LEAVES_WITHIN_MILLIS = MAX_WORD_AGE_MILLIS + CallTransport.FRESH_MILLIS;
+
   private record Waiter(
-      AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {}
+      AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {
+    /** The reply to a message has no grant. It is recorded already, and only waits for its cut. */
+    boolean isReply() {
+      return request.getNonce() == 0;
+    }
+  }
 
   private record Answer(Waiter waiter, boolean archived, long waitedMillis) {}
 
@@ -31,6 +50,9 @@ final class DeedGate {
 
   /** Their calls count as in flight, so the home's limits on those bound this list. */
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /** Those who need no cut any more, and wait for their services' rates. */
+  private final Set<Waiter> paced = new LinkedHashSet<>();
 
   /** The answers that will share the next read index check. */
   private List<Answer> answers = new ArrayList<>();
@@ -44,6 +66,14 @@ final class DeedGate {
     this.cutMillis = cutMillis;
     this.firstTicket = loop.random().nextLong(1, Long.MAX_VALUE / 2);
     this.nextTicket = firstTicket;
+  }
+
+  /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
+  public static boolean needsCut(Intent intent, HomeResponse grant) {
+    return grant.hasDeedRule()
+        && !intent.getEndsInternal()
+        && (intent.getDetached() || (Prepares.leavesATrace(intent) && !intent.getBusinessKey()))
+        && !grant.getDeedRule().getWaivedList().contains(intent.getService());
   }
 
   long onOpened() {
@@ -61,7 +91,7 @@ final class DeedGate {
     boolean known = request.getTicket() >= firstTicket && request.getTicket() <= nextTicket;
     var waiter =
         new Waiter(request, known ? request.getTicket() : nextTicket, loop.millis(), reply);
-    if (request.getNeedsNoCut()) {
+    if (request.getNeedsNoCut() && host.isOpen()) {
       release(waiter);
     } else {
       waiters.add(waiter);
@@ -70,16 +100,20 @@ final class DeedGate {
 
   /** Answers those whose grants are archived, and those who have waited long enough. */
   void tick() {
+    if (host.isReadOnly()) {
+      paced.forEach(waiter -> answer(waiter, false));
+      paced.clear();
+    }
     if (waiters.isEmpty()) {
       return;
     }
     long now = loop.millis();
-    long written = host.mark().hasRule() ? writtenTicket : Long.MAX_VALUE;
     long overdue = now - loop.timings().shard().awaitCutMillis;
     var due = new ArrayList<Waiter>();
-    waiters.removeIf(it -> (it.ticket <= written || it.cameAtMillis <= overdue) && due.add(it));
+    waiters.removeIf(
+        it -> (mayGo(it) || it.cameAtMillis <= overdue || mustHandBack(it)) && due.add(it));
     for (var waiter : due) {
-      if (waiter.ticket <= written) {
+      if (mayGo(waiter)) {
         release(waiter);
       } else {
         answer(waiter, false);
@@ -87,9 +121,27 @@ final class DeedGate {
     }
   }
 
+  private boolean mayGo(Waiter waiter) {
+    boolean hasCut =
+        waiter.request.getNeedsNoCut() || !host.mark().hasRule() || waiter.ticket <= writtenTicket;
+    return hasCut && (waiter.isReply() || host.isOpen());
+  }
+
+  /** The last backup of a read-only cluster must have these calls as unsent. */
+  private boolean mustHandBack(Waiter waiter) {
+    return !waiter.isReply() && host.isReadOnly();
+  }
+
   /** Calls that were held back would otherwise all leave at once. */
   private void release(Waiter waiter) {
-    host.pace(callsOf(waiter), () -> answer(waiter, true));
+    paced.add(waiter);
+    host.pace(
+        callsOf(waiter),
+        () -> {
+          if (paced.remove(waiter)) {
+            answer(waiter, true);
+          }
+        });
   }
 
   private void answer(Waiter waiter, boolean archived) {
@@ -121,7 +173,8 @@ final class DeedGate {
       var response =
           ArchiveResponse.newBuilder()
               .setTicket(waiter.ticket)
-              .setArchived(answer.archived)
+              .setArchived(answer.archived && mayGo(waiter))
+              .setHandBack(mustHandBack(waiter))
               .setWaitedMillis(answer.waitedMillis);
       callsOf(waiter).forEach(intent -> response.addCalls(intent.getCall()));
       long delayMillis = waiter.request.getNeedsNoCut() ? 0 : i * spreadMillis / confirmed.size();

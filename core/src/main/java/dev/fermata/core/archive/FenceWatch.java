@@ -2,97 +2,93 @@ package dev.fermata.core.archive;
 
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.ObjectStores;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ArchiveSettings.State;
 import dev.fermata.core.schema.ControlRequest;
-import dev.fermata.core.tuple.SerialOrder;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks for a fence while no cuts are written. Every shard's leader has one, since a cluster that
- * has lost a shard gets to no write that would meet the fence, and its other shards go on
- * committing.
+ * Keeps a node's {@link ArchiveLease} renewed, and reports a fence. Every node has one, so a new
+ * leader holds the lease already, and a lost shard hides no fence.
  */
-final class FenceWatch {
+public final class FenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(FenceWatch.class);
-  private static final long PATIENCE_MILLIS = 2_000;
+  private static final long LOOK_EVERY_MILLIS = 1_000;
+
+  /** Looks overlap, so that one request that hangs does not cost the lease. */
+  private static final int MAX_OPEN_LOOKS = 16;
 
   private final Router router;
   private final Loop loop;
+  private final ArchiveLease lease;
   private final ArchiveAccess access;
+  private long lookAtMillis = Long.MIN_VALUE;
+  private long warnAtMillis = Long.MIN_VALUE;
+  private int openLooks;
+  private boolean reporting;
 
-  /** What the last look found, unless a cut was written since. It saves the next one a listing. */
-  private @Nullable ArchiveCut latest;
-
-  private long settingsSince;
-  private @Nullable PendingRequest reporting;
-  private long quietSinceMillis;
-  private boolean looking;
-
-  FenceWatch(Router router, Loop loop, ArchiveAccess access) {
+  public FenceWatch(Router router, Loop loop, ArchiveLease lease, ObjectStores stores) {
     this.router = router;
     this.loop = loop;
-    this.access = access;
-    this.quietSinceMillis = loop.millis();
+    this.lease = lease;
+    this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
   }
 
-  /** Tells the control group that the archive has ended with this cut. */
+  /** Tells the control group how the archive has ended. */
   static PendingRequest report(
-      Router router, ArchiveSettings settings, ArchiveCut end, Runnable then) {
-    boolean fenced = end.getEnd() == ArchiveCut.End.FENCED;
+      Router router, ArchiveSettings settings, ArchiveCut.End end, Runnable then) {
+    boolean fenced = end == ArchiveCut.End.FENCED;
     if (fenced) {
       LOG.error(
-          "Another cluster has been promoted from this one's archive, at {}. This one becomes"
-              + " read-only, and what it committed above that position is lost",
-          SerialOrder.text(Archive.positionOf(end)));
+          "Another cluster has been promoted from this one's archive. This one becomes read-only for"
+              + " good, and what it committed after the last cut is lost");
     }
     var ended = settings.toBuilder().setState(fenced ? State.FENCED : State.OFF);
     return ControlRequests.control(
         router, ControlRequest.newBuilder().setArchive(ended), _ -> then.run());
   }
 
-  void onCut() {
-    quietSinceMillis = loop.millis();
-    latest = null;
-  }
-
-  void tick(ArchiveSettings settings) {
-    long quietMillis = loop.millis() - quietSinceMillis;
-    if (looking
-        || settings.getState() != State.RUNNING
-        || quietMillis < settings.getCutMillis() + PATIENCE_MILLIS) {
-      return;
+  public void tick() {
+    var settings = router.view().getArchive();
+    long now = loop.millis();
+    if (settings.getState() == State.STOPPING) {
+      var _ = lease.millisUntilForce(settings, now);
     }
-    looking = true;
-    var known = settings.getSince() == settingsSince ? latest : null;
-    settingsSince = settings.getSince();
-    access.use(
-        settings.getUrl(),
-        archive -> known == null ? archive.latest() : archive.latestFrom(known, Integer.MAX_VALUE),
-        found -> {
-          latest = found;
-          if (found.getEnd() == ArchiveCut.End.FENCED) {
-            reporting = report(router, settings, found, this::rest);
-          } else {
-            rest();
-          }
-        },
-        _ -> rest());
-  }
-
-  void close() {
-    if (reporting != null) {
-      reporting.cancel();
+    if (Cutter.isWanted(settings) && now >= lookAtMillis && openLooks < MAX_OPEN_LOOKS) {
+      lookAtMillis = now + LOOK_EVERY_MILLIS;
+      openLooks++;
+      lease.renew(
+          access,
+          settings.getUrl(),
+          settings.getSince(),
+          now,
+          fenced -> onLook(settings, fenced),
+          why -> onFailure(settings, why));
     }
   }
 
-  private void rest() {
-    looking = false;
-    quietSinceMillis = loop.millis();
+  private void onLook(ArchiveSettings settings, boolean fenced) {
+    openLooks--;
+    if (fenced && !reporting) {
+      reporting = true;
+      report(router, settings, ArchiveCut.End.FENCED, () -> reporting = false);
+    }
+  }
+
+  private void onFailure(ArchiveSettings settings, String why) {
+    openLooks--;
+    long now = loop.millis();
+    if (!lease.covers(settings.getSince(), now) && now >= warnAtMillis) {
+      warnAtMillis = now + ArchiveLease.LENGTH.toMillis();
+      LOG.warn(
+          "This node cannot tell whether another cluster has been promoted, so the shards that it"
+              + " leads take no writes and send no calls: {}",
+          why);
+    }
   }
 }

@@ -83,6 +83,7 @@ final class LogShipper {
     }
     boolean due =
         !continues(cut)
+            || cut.getReplaceImage()
             || image.getWallMillis() < cut.getKeepFromWallMillis()
             || cut.getPrevious().getReplayBytes()
                 > Math.max(MIN_REPLAY_BYTES, 2 * image.getBytes());

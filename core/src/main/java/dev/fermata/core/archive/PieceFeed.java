@@ -5,6 +5,7 @@ import static dev.fermata.core.tuple.SerialOrder.isBefore;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.PieceSplitter;
+import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.Bookmark;
@@ -30,6 +31,7 @@ public final class PieceFeed {
   /** A purge is a slice of long work too, but a quiet shard logs a small one every second. */
   private static final int PURGES_IN_A_PIECE = 4;
 
+  final ReadAhead readAhead;
   private final ArchiveReader reader;
   private final int shard;
   private @Nullable Pieces pieces;
@@ -37,14 +39,7 @@ public final class PieceFeed {
   PieceFeed(ArchiveReader reader, int shard) {
     this.reader = reader;
     this.shard = shard;
-  }
-
-  /** The last piece for a cluster that {@linkplain Archive#hasAllDeeds has all deeds}. */
-  public static Piece closingOfPromotion(ArchiveCut last) {
-    return Piece.newBuilder()
-        .setLastState(last.getWaivedCount() == 0)
-        .addAllWaived(last.getWaivedList())
-        .build();
+    this.readAhead = new ReadAhead(reader, shard);
   }
 
   /** Whether a shard has its last piece, and so can be led nowhere else. */
@@ -67,7 +62,13 @@ public final class PieceFeed {
   public @Nullable Piece next(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
     try {
       return nextOrDamage(progress, goal, closing);
-    } catch (Archive.Damaged e) {
+    } catch (ObjectStore.Damaged e) {
+      var at = progress.getBookmark();
+      long neededUpTo = at.getCut() + (at.getComplete() ? 1 : 0);
+      if (at.getCut() > 0 && goal.getShards(shard).getImage().getFirstCut() > neededUpTo) {
+        // The goal's own image needs nothing that old.
+        return pieceOf(beginning(Stage.IMAGE, goal, progress), progress, closing);
+      }
       if (closing != null || reader.latest().getOldest() <= goal.getOldest()) {
         throw e;
       }
@@ -77,9 +78,19 @@ public final class PieceFeed {
 
   @Nullable Piece nextOrDamage(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
     var stage = nextStage(progress, goal, closing != null);
-    if (stage == null) {
-      return null;
-    }
+    return stage == null ? null : pieceOf(stage, progress, closing);
+  }
+
+  private static Bookmark beginning(Stage stage, ArchiveCut cut, LoadProgress progress) {
+    return Bookmark.newBuilder()
+        .setStage(stage)
+        .setCut(cut.getNumber())
+        .setPosition(Archive.positionOf(cut))
+        .setFirstPiece(progress.getPieces())
+        .build();
+  }
+
+  private Piece pieceOf(Bookmark stage, LoadProgress progress, @Nullable Piece closing) {
     if (pieces == null || !pieces.stage.equals(stage) || pieces.number > progress.getPieces()) {
       pieces = new Pieces(stage);
     }
@@ -95,28 +106,26 @@ public final class PieceFeed {
 
   private @Nullable Bookmark nextStage(LoadProgress progress, ArchiveCut goal, boolean closes) {
     var at = progress.getBookmark();
-    var next = Bookmark.newBuilder().setCut(goal.getNumber()).setFirstPiece(progress.getPieces());
-    next.setPosition(Archive.positionOf(goal));
     boolean inTail = at.getStage() == Stage.TAIL;
-    boolean beyond = at.hasPosition() && isBefore(next.getPosition(), at.getPosition());
+    boolean beyond = at.hasPosition() && isBefore(Archive.positionOf(goal), at.getPosition());
     if (isClosed(at) || (!closes && (inTail || beyond))) {
       return null;
     }
     if (!leadsTo(at, goal) || (inTail && at.getCut() < goal.getNumber())) {
-      return next.setStage(Stage.IMAGE).build();
+      return beginning(Stage.IMAGE, goal, progress);
     }
     if (!at.getComplete()) {
       return at;
     }
     if (at.getCut() == goal.getNumber()) {
-      return closes ? next.setStage(Stage.TAIL).build() : null;
+      return closes ? beginning(Stage.TAIL, goal, progress) : null;
     }
+    readAhead.moveTo(at.getCut() + 1, goal.getNumber());
     var successor = reader.cut(at.getCut() + 1);
     if (successor.getShards(shard).getRestarted()) {
-      return next.setStage(Stage.IMAGE).build();
+      return beginning(Stage.IMAGE, goal, progress);
     }
-    next.setCut(successor.getNumber()).setPosition(Archive.positionOf(successor));
-    return next.setStage(Stage.LOG).build();
+    return beginning(Stage.LOG, successor, progress);
   }
 
   /**
@@ -170,6 +179,7 @@ public final class PieceFeed {
 
     Piece.Builder next() {
       if (ready.isEmpty() && nextImagePiece < part.getImage().getPieces()) {
+        readAhead.moveTo(part.getImage(), nextImagePiece);
         ready.addAll(new PieceSplitter().split(reader.piece(part.getImage(), nextImagePiece++)));
       }
       if (!ready.isEmpty()) {
@@ -206,6 +216,7 @@ public final class PieceFeed {
     private boolean hasCommands() {
       while (commands.isEmpty() && (!spans.isEmpty() || nextCut <= stage.getCut())) {
         if (spans.isEmpty()) {
+          readAhead.moveTo(nextCut, stage.getCut());
           spans.addAll(partOf(nextCut++).getSpansList());
         } else {
           take(reader.open(spans.remove()));
@@ -226,8 +237,8 @@ public final class PieceFeed {
       }
     }
 
-    private Archive.Damaged gap() {
-      return new Archive.Damaged("the log of shard %d lacks entry %d".formatted(shard, index + 1));
+    private ObjectStore.Damaged gap() {
+      return Archive.damage("the log of shard %d lacks entry %d".formatted(shard, index + 1));
     }
   }
 }

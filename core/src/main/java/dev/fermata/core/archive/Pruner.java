@@ -73,7 +73,7 @@ final class Pruner {
     return archive -> {
       try {
         return read.apply(archive);
-      } catch (Archive.Damaged e) {
+      } catch (ObjectStore.Damaged e) {
         boolean overtaken = archive.latest().getOldest() > known.getOldest();
         throw overtaken ? new ObjectStore.Unavailable("A later pass has overtaken it.", e) : e;
       }

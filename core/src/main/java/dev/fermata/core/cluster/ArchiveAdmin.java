@@ -19,6 +19,8 @@ import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.Stamp;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,9 +41,11 @@ public final class ArchiveAdmin {
 
   /**
    * @param latest has the number 0 if there is no cut, or the archive cannot be read
-   * @param problem why the archive is not advancing, or ""
+   * @param problem why the archive is not advancing, or its latest cut cannot be restored; or ""
+   * @param forceFrom while it is stopping, when this node would stop it by force
    */
-  public record Status(ArchiveSettings settings, ArchiveCut latest, String problem) {}
+  public record Status(
+      ArchiveSettings settings, ArchiveCut latest, String problem, Optional<Instant> forceFrom) {}
 
   private final AdminJobs jobs;
   private final ObjectStores stores;
@@ -77,8 +81,9 @@ public final class ArchiveAdmin {
             refuse(job, Backups.RESTORING);
           } else if (present.getState() == State.OFF) {
             claim(job, url, () -> set(job, wanted, stamp));
-          } else if (present.getState() == State.RUNNING && present.getUrl().equals(url)) {
-            set(job, wanted, stamp);
+          } else if (present.getState() == State.FENCED
+              || (present.getState() == State.RUNNING && present.getUrl().equals(url))) {
+            set(job, wanted, stamp); // The control group says why a fenced cluster gets none.
           } else {
             refuse(
                 job,
@@ -99,17 +104,17 @@ public final class ArchiveAdmin {
           boolean ended = present.getState() == State.OFF || present.getState() == State.FENCED;
           var wanted = present.toBuilder();
           if (present.getState() == State.RUNNING) {
-            wanted.setState(State.STOPPING).setStoppingWallMillis(jobs.loop.wallMillis());
+            wanted.setState(State.STOPPING);
           }
-          var forceFrom = CutLease.allowsForceFrom(wanted.build());
           if (ended || !force) {
             set(job, ended ? wanted.setState(State.OFF) : wanted, stamp);
-          } else if (jobs.loop.wallMillis() >= forceFrom.toEpochMilli()) {
+          } else if (present.getState() == State.STOPPING && millisUntilForce(present) <= 0) {
             set(job, wanted.setState(State.OFF).addAbandoned(present.getUrl()), stamp);
           } else if (present.getState() == State.STOPPING) {
             refuse(
                 job,
-                MAY_BE_PROMOTED + "It can be stopped by force from %s on.".formatted(forceFrom));
+                MAY_BE_PROMOTED
+                    + "It can be stopped by force from %s on.".formatted(forceFrom(present)));
           } else {
             refuse(
                 job,
@@ -120,6 +125,15 @@ public final class ArchiveAdmin {
         });
   }
 
+  private long millisUntilForce(ArchiveSettings stopping) {
+    return jobs.nodeState.archiveLease().millisUntilForce(stopping, jobs.loop.millis());
+  }
+
+  private Instant forceFrom(ArchiveSettings stopping) {
+    return Instant.ofEpochMilli(jobs.loop.wallMillis() + millisUntilForce(stopping));
+  }
+
+  /** Asks shard 0 first, since the store can confirm a cut much faster than it can list them. */
   public void status(Consumer<Outcome<Status>> then) {
     withSettings(
         then,
@@ -129,32 +143,40 @@ public final class ArchiveAdmin {
             return;
           }
           var silence =
-              reportSoon(job, ArchiveCut.getDefaultInstance(), "the store does not answer");
-          stores.use(
-              settings.getUrl(),
-              store -> new Archive(store).latest(),
-              latest -> {
-                if (!job.hasEnded()) {
-                  silence.cancel();
-                  explain(job, latest);
-                }
-              },
-              why -> report(job, ArchiveCut.getDefaultInstance(), why));
+              afterAWhile(
+                  job,
+                  () ->
+                      askStore(
+                          job, settings, ArchiveCut.getDefaultInstance(), "shard 0 has no leader"));
+          Consumer<Response> answered =
+              response -> {
+                silence.cancel();
+                var told = response.getArchive();
+                askStore(job, settings, told.getLatest(), told.getProblem());
+              };
+          var request =
+              Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setExplain(true));
+          job.atEnd(jobs.router.ask(Groups.ofShard(0), request.build(), answered)::cancel);
         });
   }
 
-  private void explain(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest) {
-    reportSoon(job, latest, "shard 0 has no leader");
-    var request = Request.newBuilder().setArchive(ArchiveRequest.newBuilder().setExplain(true));
-    Consumer<Response> answered = it -> report(job, latest, it.getArchive().getProblem());
-    job.atEnd(jobs.router.ask(Groups.ofShard(0), request.build(), answered)::cancel);
+  private void askStore(
+      AdminJobs.Job<Outcome<Status>> job,
+      ArchiveSettings settings,
+      ArchiveCut told,
+      String problem) {
+    afterAWhile(
+        job, () -> report(job, ArchiveCut.getDefaultInstance(), "the store does not answer"));
+    stores.use(
+        settings.getUrl(),
+        store -> new Archive(store).has(told) ? told : new Archive(store).latest(),
+        latest -> report(job, latest, problem),
+        why -> report(job, ArchiveCut.getDefaultInstance(), why));
   }
 
-  /** Reports a problem before the job's deadline, unless the job has ended by then. */
-  private Loop.Timer reportSoon(
-      AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest, String problem) {
-    long millis = jobs.router.timings().request().adminTimeoutMillis / 2;
-    var timer = jobs.loop.after(millis, () -> report(job, latest, problem));
+  /** Two such waits end before the job's deadline. */
+  private Loop.Timer afterAWhile(AdminJobs.Job<Outcome<Status>> job, Runnable task) {
+    var timer = jobs.loop.after(jobs.router.timings().request().adminTimeoutMillis / 3, task);
     job.atEnd(timer::cancel);
     return timer;
   }
@@ -203,7 +225,10 @@ public final class ArchiveAdmin {
   }
 
   private void report(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest, String problem) {
-    job.end(new Outcome.Done<>(new Status(jobs.router.view().getArchive(), latest, problem)));
+    var settings = jobs.router.view().getArchive();
+    var forceFrom =
+        Optional.of(settings).filter(it -> it.getState() == State.STOPPING).map(this::forceFrom);
+    job.end(new Outcome.Done<>(new Status(settings, latest, problem, forceFrom)));
   }
 
   private static Outcome<Status> invalid(String why) {

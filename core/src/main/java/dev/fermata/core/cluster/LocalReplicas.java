@@ -242,6 +242,7 @@ public final class LocalReplicas {
         positions,
         triggerRuns,
         replyCheck,
+        nodeState.archiveLease(),
         nodeState.settings().shard());
   }
 

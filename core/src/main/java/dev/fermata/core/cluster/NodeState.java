@@ -2,6 +2,7 @@ package dev.fermata.core.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.archive.ArchiveLease;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.control.ViewConverter;
 import dev.fermata.core.control.Views;
@@ -55,6 +56,7 @@ public final class NodeState {
   private final Listener listener;
   private final ProgramCache programs;
   private final CrashSuspects suspects = new CrashSuspects();
+  private final ArchiveLease archiveLease = new ArchiveLease();
   private final Router.Shared routing;
 
   /** For each group whose copy has found no room on the disk, when that was last so. */
@@ -202,6 +204,10 @@ public final class NodeState {
 
   public Owner self() {
     return self;
+  }
+
+  public ArchiveLease archiveLease() {
+    return archiveLease;
   }
 
   public CrashSuspects suspects() {

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next view. A method that can refuse a request returns the reason, or else null. */
 final class ViewBuilder {
+  private static final String FENCED =
+      "Another cluster has been promoted in this one's place, so this one stays fenced and read-only."
+          + " To use its data, back it up and restore that.";
+
   private final View before;
   private final long version;
   private final View.Builder next;
@@ -282,6 +286,9 @@ final class ViewBuilder {
     if (asked.toBuilder().setSince(present.getSince()).build().equals(present)) {
       return null;
     }
+    if (present.getState() == ArchiveSettings.State.FENCED) {
+      return FENCED;
+    }
     boolean isStopped =
         present.getState() == ArchiveSettings.State.STOPPING
             || present.getState() == ArchiveSettings.State.OFF;
@@ -304,6 +311,9 @@ final class ViewBuilder {
       return null;
     }
 
+    if (!asked.getReadOnly() && next.getArchive().getState() == ArchiveSettings.State.FENCED) {
+      return FENCED;
+    }
     if (next.getPendingShards() > 0) {
       return "The cluster is being resharded. Make it read-only afterwards.";
     }

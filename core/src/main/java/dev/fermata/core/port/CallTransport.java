@@ -9,6 +9,11 @@ import java.util.function.Consumer;
 /** Sends programs' outside calls to services. */
 public interface CallTransport {
   /**
+   * A perishable request that has not begun to leave after this long ends as {@link Broken#STALE}.
+   */
+  long FRESH_MILLIS = 1_000;
+
+  /**
    * One HTTP request.
    *
    * @param trace a W3C traceparent, or empty

@@ -21,7 +21,27 @@ public interface ObjectStore {
     }
   }
 
+  /** An object that must be there is missing, or is not what was written. */
+  final class Damaged extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Damaged(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * What a store itself knows of an object.
+   *
+   * @param writtenAtMillis by the store's clock
+   * @param identity differs in a copy or a replica of the store
+   */
+  record Stat(long writtenAtMillis, String identity) {}
+
   byte @Nullable [] get(String name);
+
+  /** Null if there is no such object. It does not judge the content. */
+  @Nullable Stat stat(String name);
 
   /** Writes an object unless there is one of that name, and returns whether it did. */
   boolean create(String name, byte[] content);

@@ -8,7 +8,8 @@ import dev.fermata.core.schema.Intent;
 import java.util.List;
 
 /** Adapts a shard and its leader's term to what {@link ArchiveLeader} needs. */
-record ArchiveHost(Shard shard, Term term, HomeLeader home) implements ArchiveLeader.Host {
+record ArchiveHost(Shard shard, Term term, HomeLeader home, WriteGate gate)
+    implements ArchiveLeader.Host {
   @Override
   public ArchiveMark mark() {
     return shard.archiveMark.get();
@@ -42,5 +43,15 @@ record ArchiveHost(Shard shard, Term term, HomeLeader home) implements ArchiveLe
   @Override
   public List<Intent> callsGivenBy(String workflow, long nonce) {
     return shard.home.callsGivenBy(workflow, nonce);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return gate.isOpen();
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return gate.isReadOnly();
   }
 }

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.archive.ArchiveLease;
 import dev.fermata.core.archive.StoredMark;
 import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.backup.FrozenShard;
@@ -100,6 +101,7 @@ public final class Shard implements StateMachine<Command, Object> {
   final Images images;
   final RestoreProgress progress;
   final StoredMark archiveMark;
+  final ArchiveLease lease;
 
   /** These three fields are rebuilt when a backup or a copy has been loaded into the store. */
   OwnedKeys owned;
@@ -133,6 +135,7 @@ public final class Shard implements StateMachine<Command, Object> {
       Sequencer positions,
       TriggerRuns triggerRuns,
       ReplyCheck replyCheck,
+      ArchiveLease lease,
       Settings settings) {
     this.number = number;
     this.log = log;
@@ -142,6 +145,7 @@ public final class Shard implements StateMachine<Command, Object> {
     this.positions = positions;
     this.triggerRuns = triggerRuns;
     this.replyCheck = replyCheck;
+    this.lease = lease;
     this.settings = settings;
     this.clock = new ShardClock(store, loop);
     this.store = new ObservedStore(store);

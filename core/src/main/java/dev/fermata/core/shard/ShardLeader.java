@@ -152,13 +152,14 @@ final class ShardLeader implements Server {
       archive =
           new ArchiveLeader(
               shard.number,
-              new ArchiveHost(shard, term, home),
+              new ArchiveHost(shard, term, home, gate),
               shard.log,
               cuts,
               shard.router,
               shard.loop,
               shard.positions,
-              shard.settings.stores().apply(shard.loop));
+              shard.settings.stores().apply(shard.loop),
+              shard.lease);
     }
     return archive;
   }
@@ -189,13 +190,15 @@ final class ShardLeader implements Server {
 
   private Census census() {
     var mark = shard.archiveMark.get();
+    var services = home.services();
+    boolean sending = services.stream().anyMatch(service -> service.getInFlight() > 0);
     return Census.newBuilder()
-        .setQuietSince(gate.quietSince(home.committing()))
+        .setQuietSince(gate.quietSince(home.committing(), sending))
         .setCommitting(home.committing())
         .setActive(home.active())
         .setRunning(home.running())
         .setPaused(home.paused())
-        .addAllServices(home.services())
+        .addAllServices(services)
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())
         .setChangeBytes(shard.space.recent.archive.bytes())
@@ -225,10 +228,10 @@ final class ShardLeader implements Server {
   private void tick() {
     logChangeRetention();
     gate.tick();
-    if (gate.isReadOnly()) {
-      home.tickReadOnly();
-    } else {
+    if (gate.isOpen()) {
       home.tick();
+    } else {
+      home.tickReadOnly();
     }
     programs.tick();
     if (archive != null || shard.router.view().hasArchive()) {

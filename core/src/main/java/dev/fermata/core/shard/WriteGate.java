@@ -1,5 +1,7 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.archive.ArchiveLease;
+import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Request;
@@ -12,13 +14,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocks writes to a shard while the cluster is read-only. Clients' writes are refused. Workers'
- * appends, with which every commit begins, wait here. Reads, and the commits that are already open,
- * continue.
+ * Blocks writes to a shard while the cluster is read-only, or its node lacks the {@link
+ * ArchiveLease}. Clients' writes are refused. Workers' appends, with which every commit begins,
+ * wait here. Reads, and the commits that are already open, continue.
  *
  * <p>The mode comes with the view and is then logged, so a later leader obeys it even if its own
- * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts and commits
- * nothing until a later mode ends it.
+ * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts, commits and
+ * sends nothing until a later mode ends it.
+ *
+ * <p>Invariant: without the lease, no client is told that a write or a workflow has taken effect.
  */
 final class WriteGate implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(WriteGate.class);
@@ -43,6 +47,7 @@ final class WriteGate implements Server {
   private final Queue<Held> held = new ArrayDeque<>();
 
   private WriteMode mode = WriteMode.getDefaultInstance();
+  private long modeKnownAtMillis;
   private int openWrites;
 
   WriteGate(Shard shard, Term term, Server leader) {
@@ -53,19 +58,21 @@ final class WriteGate implements Server {
 
   void open() {
     mode = shard.writeMode();
+    modeKnownAtMillis = shard.loop.millis();
   }
 
   @Override
   public void serve(Request request, Consumer<Response> reply) {
     if (!isWrite(request)) {
-      leader.serve(request, reply);
-    } else if (!mode.getReadOnly()) {
+      leader.serve(request, underLease(request, reply));
+    } else if (isOpen()) {
+      var answer = underLease(request, reply);
       openWrites++;
       leader.serve(
           request,
           response -> {
             openWrites--;
-            reply.accept(response);
+            answer.accept(response);
           });
     } else if (isFromClient(request)) {
       reply.accept(READ_ONLY);
@@ -74,14 +81,27 @@ final class WriteGate implements Server {
     }
   }
 
+  /** Checks the lease as the answer leaves, since a request can wait, and a process can freeze. */
+  private Consumer<Response> underLease(Request request, Consumer<Response> reply) {
+    if (!request.hasHome() || !isFromClient(request)) {
+      return reply;
+    }
+    boolean write = isWrite(request);
+    return response -> {
+      boolean acknowledges = write || response.getHome().getStatus().hasEnding();
+      reply.accept(acknowledges && !hasLease() ? READ_ONLY : response);
+    };
+  }
+
   void tick() {
     var wanted = shard.router.view().getWriteMode();
     if (wanted.getSince() > mode.getSince()) {
       LOG.info("Shard {} {}", shard.number, wanted.getReadOnly() ? "is read-only" : "takes writes");
       mode = wanted;
+      modeKnownAtMillis = shard.loop.millis();
       term.propose(mode);
     }
-    for (int i = 0; i < RELEASED_IN_A_TICK && !mode.getReadOnly() && !held.isEmpty(); i++) {
+    for (int i = 0; i < RELEASED_IN_A_TICK && !held.isEmpty() && isOpen(); i++) {
       var next = held.remove();
       if (mustAskAgain(next.request)) {
         next.reply.accept(READ_ONLY);
@@ -103,11 +123,25 @@ final class WriteGate implements Server {
     return mode.getReadOnly();
   }
 
+  boolean isOpen() {
+    return !mode.getReadOnly() && hasLease();
+  }
+
+  private boolean hasLease() {
+    return shard.lease.allows(
+        shard.archiveMark.get(), shard.router.view().getArchive(), shard.loop.millis());
+  }
+
   /**
    * The version of the view that made the shard read-only, once that has taken full effect, or else
    * 0.
+   *
+   * @param sending whether any call has a sender, who may not have sent it yet
    */
-  long quietSince(int committing) {
+  long quietSince(int committing, boolean sending) {
+    if (sending && shard.loop.millis() - modeKnownAtMillis <= DeedGate.LEAVES_WITHIN_MILLIS) {
+      return 0;
+    }
     boolean quiet =
         mode.getReadOnly() && mode.equals(shard.writeMode()) && openWrites + committing == 0;
     return quiet ? mode.getSince() : 0;

@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
@@ -37,9 +38,6 @@ final class PendingCall {
 
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
-
-  /** A call that waits longer than this is stale, since its answer may be recorded meanwhile. */
-  private static final long FRESH_MILLIS = 1_000;
 
   final Post post;
   final boolean repeat;
@@ -83,7 +81,7 @@ final class PendingCall {
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
     this.staleAtMillis =
-        repeat || post.perishable() ? decidedAtMillis + FRESH_MILLIS : Long.MAX_VALUE;
+        repeat || post.perishable() ? decidedAtMillis + CallTransport.FRESH_MILLIS : Long.MAX_VALUE;
   }
 
   boolean isHead() {

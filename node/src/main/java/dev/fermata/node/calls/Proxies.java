@@ -37,7 +37,7 @@ public final class Proxies {
    *
    * @throws IllegalArgumentException if the setting that applies names no usable proxy
    */
-  @Nullable Proxy of(Target service) {
+  public @Nullable Proxy of(Target service) {
     var scheme = service.secure() ? "https" : "http";
     var host = settings.getOrDefault(scheme + ".proxyHost", "");
     var url = variable(scheme + "_proxy");

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.URLDecoder;
 import java.util.Base64;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authorization the value of {@code Proxy-Authorization}
  */
-record Proxy(String host, int port, @Nullable String authorization) {
+public record Proxy(String host, int port, @Nullable String authorization) {
   private static final Pattern URL =
       Pattern.compile("(?i)(?:http://)?(?!\\w+://)(?:(.*)@)?([^@/]+)/?");
 
@@ -38,6 +41,19 @@ record Proxy(String host, int port, @Nullable String authorization) {
     var pair = URLDecoder.decode(userInfo.replace("+", "%2B"), UTF_8);
     var bytes = (userInfo.contains(":") ? pair : pair + ":").getBytes(UTF_8);
     return "Basic " + Base64.getEncoder().encodeToString(bytes);
+  }
+
+  public URI url() {
+    return URI.create("http://" + NetUtil.toSocketAddressString(host, port));
+  }
+
+  /** Passes on its user and password, if it has any. */
+  public void withCredentials(BiConsumer<String, String> use) {
+    if (authorization != null) {
+      var bytes = Base64.getDecoder().decode(authorization.substring("Basic ".length()));
+      var pair = new String(bytes, UTF_8).split(":", 2);
+      use.accept(pair[0], pair[1]);
+    }
   }
 
   /** Makes a handler that asks the proxy at this address for a tunnel. */

@@ -7,7 +7,6 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.rpc.Outcome;
@@ -85,8 +84,8 @@ record ArchiveRoutes(Admin admin) {
     Documents.writeTexts(
         json, "waived", settings.getWaivedList().stream().map(Namespace.DEFAULT::label).toList());
     Documents.writeIfAny(json, "problem", status.problem());
-    if (settings.getState() == ArchiveSettings.State.STOPPING) {
-      json.writeStringField("forceFrom", CutLease.allowsForceFrom(settings).toString());
+    if (status.forceFrom().isPresent()) {
+      json.writeStringField("forceFrom", status.forceFrom().get().toString());
     }
     var cut = status.latest();
     if (cut.getNumber() > 0) {

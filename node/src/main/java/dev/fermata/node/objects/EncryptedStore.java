@@ -50,6 +50,11 @@ final class EncryptedStore implements ObjectStore {
   }
 
   @Override
+  public @Nullable Stat stat(String name) {
+    return store.stat(name);
+  }
+
+  @Override
   public boolean create(String name, byte[] content) {
     return store.create(name, encrypt(name, content));
   }
@@ -90,8 +95,8 @@ final class EncryptedStore implements ObjectStore {
     try {
       return cipher(Cipher.DECRYPT_MODE, name, Arrays.copyOf(sealed, SALT_BYTES))
           .doFinal(sealed, from, sealed.length - from);
-    } catch (AEADBadTagException e) {
-      throw new IllegalStateException(name + " is damaged, or was not written with this key.", e);
+    } catch (AEADBadTagException _) {
+      throw new Damaged(name + " is damaged, or was not written with this key.");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("This JDK cannot decrypt: " + e, e);
     }

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class FolderStore implements ObjectStore {
   /** Begins the names of the files that are no objects. */
   private static final String HIDDEN = "_";
+
+  private static final String OWNER = "unix:uid";
 
   /** A file lock belongs to the process, so its threads take turns first. */
   private static final Object TURN = new Object();
@@ -49,6 +52,24 @@ final class FolderStore implements ObjectStore {
   @Override
   public byte @Nullable [] get(String name) {
     return unlessMissing(() -> Files.readAllBytes(fileOf(name))).orElse(null);
+  }
+
+  /**
+   * No copy keeps a file's inode and the time of its last change, and every mount shows the same.
+   */
+  @Override
+  public @Nullable Stat stat(String name) {
+    var file = fileOf(name);
+    return unlessMissing(
+            () -> {
+              // NFS remembers for a minute that a name was missing, unless its folder is opened.
+              Files.newDirectoryStream(folderOf(file)).close();
+              var facts = Files.readAttributes(file, "unix:ino,ctime");
+              return new Stat(
+                  Files.getLastModifiedTime(file).toMillis(),
+                  facts.get("ino") + " " + facts.get("ctime"));
+            })
+        .orElse(null);
   }
 
   @Override
@@ -86,15 +107,16 @@ final class FolderStore implements ObjectStore {
     var path = fileOf(folder);
     return unlessMissing(
             () -> {
-              try (var files = Files.list(path)) {
-                return files
-                    .map(file -> String.valueOf(file.getFileName()))
-                    .filter(name -> !name.startsWith(HIDDEN) && name.compareTo(after) > 0)
-                    .sorted()
-                    .filter(name -> !Files.isDirectory(path.resolve(name)))
-                    .limit(limit)
-                    .toList();
+              var first = new FirstNames(after, limit);
+              try (var files = Files.newDirectoryStream(path)) {
+                for (var file : files) {
+                  var name = String.valueOf(file.getFileName());
+                  if (!name.startsWith(HIDDEN) && first.wants(name) && !Files.isDirectory(file)) {
+                    first.add(name);
+                  }
+                }
               }
+              return first.toList();
             })
         .orElse(List.of());
   }
@@ -116,11 +138,19 @@ final class FolderStore implements ObjectStore {
     createFolder(folder);
     var draft = Files.createTempFile(folder, HIDDEN, ".part");
     try {
+      giveToOwnerOf(folder, draft);
       sync(Files.write(draft, content));
       publisher.publish(draft);
     } finally {
       Files.deleteIfExists(draft);
       sync(folder); // Also for the loser of a race, who may rely on the winner's file.
+    }
+  }
+
+  /** The nodes' user could not read a private file that a command has written as root. */
+  private static void giveToOwnerOf(Path folder, Path file) throws IOException {
+    if (Files.getAttribute(file, OWNER).equals(0) && !Files.getAttribute(folder, OWNER).equals(0)) {
+      Files.setAttribute(file, OWNER, Files.getAttribute(folder, OWNER), LinkOption.NOFOLLOW_LINKS);
     }
   }
 

@@ -1,11 +1,14 @@
 package dev.fermata.node.objects;
 
 import dev.fermata.core.port.ObjectStore;
+import dev.fermata.node.calls.Proxies;
+import dev.fermata.node.calls.Target;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +20,23 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.ReplicationStatus;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects under one prefix of an S3 bucket, whose service must honour conditional writes. */
 final class S3Store implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
   private static final int MAX_KEYS_IN_A_PAGE = 1_000;
+
+  /** Enough to show whether the service lists in order. */
+  private static final int MIN_KEYS_IN_A_PAGE = 32;
 
   /** Callers bound their own work, and a cut must not wait for a connection behind deletions. */
   private static final int MAX_CONNECTIONS = 4_096;
@@ -38,6 +47,7 @@ final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private final String place;
   private volatile boolean honoursIfMatch;
 
   /**
@@ -47,12 +57,14 @@ final class S3Store implements ObjectStore {
   S3Store(String bucket, String prefix, String region, @Nullable URI endpoint) {
     this.bucket = bucket;
     this.prefix = prefix;
+    this.place = (endpoint == null ? "" : endpoint.getAuthority()) + "/" + bucket + "/" + prefix;
     var builder =
         S3Client.builder()
             .region(Region.of(region))
             .credentialsProvider(DefaultCredentialsProvider.builder().build())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
+                    .proxyConfiguration(proxyFor(bucket, region, endpoint))
                     .socketTimeout(MAX_SILENCE)
                     .maxConnections(MAX_CONNECTIONS))
             // Not every compatible service knows the SDK's newer checksums, or its chunks.
@@ -70,10 +82,43 @@ final class S3Store implements ObjectStore {
     client = builder.build();
   }
 
+  /** The SDK's own reading of the settings differs from that of outside calls. */
+  private static ProxyConfiguration proxyFor(String bucket, String region, @Nullable URI endpoint) {
+    var server =
+        endpoint == null
+            ? "https://%s.s3.%s.amazonaws.com".formatted(bucket, region)
+            : endpoint.toString();
+    var settings =
+        ProxyConfiguration.builder()
+            .useSystemPropertyValues(false)
+            .useEnvironmentVariableValues(false);
+    var proxy = Proxies.ofThisProcess().of(Target.parse(server));
+    if (proxy != null) {
+      settings.endpoint(proxy.url());
+      proxy.withCredentials((user, password) -> settings.username(user).password(password));
+    }
+    return settings.build();
+  }
+
   @Override
   public byte @Nullable [] get(String name) {
     return call(() -> Optional.ofNullable(fetch(name)))
         .map(ResponseBytes::asByteArrayUnsafe)
+        .orElse(null);
+  }
+
+  /** Replication keeps all else of an object, but gives it another place, or marks it. */
+  @Override
+  public @Nullable Stat stat(String name) {
+    return call(() -> Optional.ofNullable(fetch(name)))
+        .map(ResponseBytes::response)
+        .map(
+            it ->
+                new Stat(
+                    Objects.requireNonNullElse(it.lastModified(), Instant.EPOCH).toEpochMilli(),
+                    it.replicationStatus() == ReplicationStatus.REPLICA
+                        ? "a replica at " + place
+                        : place))
         .orElse(null);
   }
 
@@ -104,14 +149,24 @@ final class S3Store implements ObjectStore {
                     .prefix(path)
                     .delimiter("/")
                     .startAfter(after.isEmpty() ? null : path + after)
-                    .maxKeys(Math.min(limit, MAX_KEYS_IN_A_PAGE)));
+                    .maxKeys(Math.clamp(limit, MIN_KEYS_IN_A_PAGE, MAX_KEYS_IN_A_PAGE)));
     return call(
         () -> {
-          var names = new ArrayList<String>();
-          for (var all = pages.contents().iterator(); names.size() < limit && all.hasNext(); ) {
-            names.add(all.next().key().substring(path.length()));
+          // Some services begin too early, and some keep no order. Those are read to the end.
+          var first = new FirstNames(after, limit);
+          var previous = "";
+          boolean ordered = true;
+          for (var page : pages) {
+            for (var object : page.contents()) {
+              ordered &= previous.compareTo(object.key()) <= 0;
+              previous = object.key();
+              first.add(object.key().substring(path.length()));
+            }
+            if (ordered && first.isFull()) {
+              break;
+            }
           }
-          return names;
+          return first.toList();
         });
   }
 
@@ -143,6 +198,8 @@ final class S3Store implements ObjectStore {
 
   private boolean put(String name, byte[] content, PutObjectRequest.Builder condition) {
     try {
+      // A bucket with Object Lock demands a checksum, and every service knows this one.
+      condition.contentMD5(Md5Utils.md5AsBase64(content));
       var request = condition.bucket(bucket).key(prefix + name).build();
       client.putObject(request, RequestBody.fromBytes(content));
       return true;

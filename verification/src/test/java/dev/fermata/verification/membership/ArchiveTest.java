@@ -124,9 +124,9 @@ class ArchiveTest {
   }
 
   @Test
-  void onlyDeedsWaitWhileTheStoreIsAway() {
+  void onlyDeedsWaitWhileTheStoreIsFull() {
     var old = Region.archived(1, outside, _ -> {});
-    old.store.setConditions(20, 1);
+    old.store.setFull(true);
     old.start("deed", 0);
     old.submit("harmless", "harmless", 0, _ -> {});
     old.submit("prepare", "hold", 0, _ -> {});
@@ -137,7 +137,7 @@ class ArchiveTest {
         .extracting(CallTransport.Post::operation)
         .containsExactly("question", "business");
 
-    old.store.setConditions(20, 0);
+    old.store.setFull(false);
     old.finish("deed");
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
     assertThat(outside.keysOf("prepare", "hold")).hasSize(1);

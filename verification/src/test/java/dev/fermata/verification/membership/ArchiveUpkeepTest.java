@@ -67,8 +67,8 @@ class ArchiveUpkeepTest {
 
   /** With these settings a replica keeps 512 KiB of log, or as much as its state. */
   @Test
-  void logsStayBoundedWhileTheStoreIsAwayAndAnImageThenBridgesTheGap() {
-    old.store.setConditions(20, 1);
+  void logsStayBoundedWhileTheStoreIsFullAndAnImageThenBridgesTheGap() {
+    old.store.setFull(true);
     old.start("waiting", 0);
     old.fleet.scheduler.runFor(2_000);
     long lastCut = old.archive.latest().getNumber();
@@ -86,7 +86,7 @@ class ArchiveUpkeepTest {
         assertThat(log).as("bytes of log").isLessThan(state + (2 << 20));
       }
     }
-    old.store.setConditions(20, 0);
+    old.store.setFull(false);
     old.finish("waiting");
     old.awaitCuts();
 

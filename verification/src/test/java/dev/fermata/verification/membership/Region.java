@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -38,7 +37,8 @@ final class Region {
 
   /** What all regions share. */
   static final class Outside {
-    final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    final MemoryObjects.Bucket bucket = new MemoryObjects.Bucket();
+    final NavigableMap<String, byte[]> objects = bucket.objects;
     final List<CallTransport.Post> posts = new ArrayList<>();
 
     /** Each region has a time of its own. This is that of the one which writes the archive. */
@@ -63,7 +63,7 @@ final class Region {
     this.outside = outside;
     var reached = new AtomicReference<MemoryObjects>();
     fleet = new Fleet(seed, 0, Shard.Settings.DEFAULT.withStores(loop -> reached.get().on(loop)));
-    store = new MemoryObjects(fleet.scheduler, fleet.random, outside.objects);
+    store = new MemoryObjects(fleet.scheduler, fleet.random, outside.bucket);
     reached.set(store);
     archive = new Archive(store);
     loader =
@@ -88,6 +88,7 @@ final class Region {
     region.<Admin.Deployed>done(then -> region.admin().deploy(JAR, services, then));
     valueOf(region.startArchive(settings));
     outside.clock = region.fleet.scheduler.newLoop()::wallMillis;
+    outside.bucket.clock = outside.clock;
     region.awaitCuts();
     return region;
   }

@@ -2,6 +2,7 @@ package dev.fermata.core.worker.calls;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
@@ -10,6 +11,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
+import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.HomeRequest;
@@ -233,7 +235,7 @@ public final class Caller {
     var deeds = new ArrayList<Grant>(0);
     var late = new ArrayList<Grant>(0);
     for (var grant : grants) {
-      if (GrantCheck.needsCut(grant.intent, response)) {
+      if (DeedGate.needsCut(grant.intent, response)) {
         deeds.add(grant);
       } else if (stale) {
         late.add(grant);
@@ -270,14 +272,12 @@ public final class Caller {
       this.check = new GrantCheck(router, loop, request.setNeedsNoCut(!needsCut), this::release);
     }
 
-    private void release(List<ByteString> calls) {
+    private void release(ArchiveResponse word) {
       awaitingChecks.remove(this);
-      var own = new HashSet<>(calls);
-      for (var grant : grants) {
-        if (own.contains(grant.intent.getCall())) {
-          send(grant);
-        }
-      }
+      var own = new HashSet<>(word.getCallsList());
+      grants.stream()
+          .filter(grant -> own.contains(grant.intent.getCall()))
+          .forEach(word.getHandBack() ? Caller.this::handBack : Caller.this::send);
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.fermata.core.worker.calls;
 
-import com.google.protobuf.ByteString;
+import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -8,11 +8,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
-import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Request;
-import dev.fermata.core.service.Prepares;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,26 +21,18 @@ final class GrantCheck {
   private final Router router;
   private final Loop loop;
   private final AwaitCut.Builder request;
-  private final Consumer<List<ByteString>> send;
+  private final Consumer<ArchiveResponse> then;
   private @Nullable PendingRequest pending;
 
   /** A home that is always slow must let calls go, so this doubles with each late answer. */
   private long freshMillis;
 
-  GrantCheck(Router router, Loop loop, AwaitCut.Builder request, Consumer<List<ByteString>> send) {
+  GrantCheck(Router router, Loop loop, AwaitCut.Builder request, Consumer<ArchiveResponse> then) {
     this.router = router;
     this.loop = loop;
     this.request = request;
-    this.send = send;
+    this.then = then;
     this.freshMillis = loop.timings().workflow().freshGrantMillis;
-  }
-
-  /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
-  static boolean needsCut(Intent intent, HomeResponse grant) {
-    return grant.hasDeedRule()
-        && !intent.getEndsInternal()
-        && (intent.getDetached() || (Prepares.leavesATrace(intent) && !intent.getBusinessKey()))
-        && !grant.getDeedRule().getWaivedList().contains(intent.getService());
   }
 
   void ask() {
@@ -64,12 +52,14 @@ final class GrantCheck {
   }
 
   private void onAnswer(ArchiveResponse answer, long tookMillis) {
-    boolean fresh = tookMillis - answer.getWaitedMillis() <= freshMillis;
-    if ((answer.getArchived() && fresh) || answer.getCallsCount() == 0) {
-      send.accept(answer.getCallsList());
+    boolean fresh =
+        tookMillis - answer.getWaitedMillis()
+            <= Math.min(freshMillis, DeedGate.MAX_WORD_AGE_MILLIS);
+    if ((answer.getArchived() && fresh) || answer.getHandBack() || answer.getCallsCount() == 0) {
+      then.accept(answer);
       return;
     }
-    freshMillis *= answer.getArchived() ? 2 : 1;
+    freshMillis *= answer.getArchived() && freshMillis < DeedGate.MAX_WORD_AGE_MILLIS ? 2 : 1;
     request.setTicket(answer.getTicket());
     ask();
   }

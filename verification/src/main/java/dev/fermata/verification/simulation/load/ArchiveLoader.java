@@ -3,6 +3,7 @@ package dev.fermata.verification.simulation.load;
 import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.archive.PieceFeed;
+import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -21,11 +22,9 @@ public record ArchiveLoader(
 
   /** Fences the archive, and lets the cluster serve from its last cut. */
   public void promote(long wallMillis, boolean neverForced, Runnable done) {
-    var end = archive.fenceFor("standby", wallMillis);
-    var goal = archive.restorable(end);
-    boolean hasAllDeeds = Archive.hasAllDeeds(end, "standby", neverForced);
-    restore(
-        goal, hasAllDeeds ? PieceFeed.closingOfPromotion(goal) : Piece.getDefaultInstance(), done);
+    var promotion =
+        Promotion.fence(archive, "standby", wallMillis, new Promotion.Word(neverForced, false));
+    restore(promotion.last(), promotion.closing(), done);
   }
 
   public void restore(ArchiveCut goal, Piece closing, Runnable done) {

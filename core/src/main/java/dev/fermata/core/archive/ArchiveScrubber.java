@@ -1,0 +1,133 @@
+package dev.fermata.core.archive;
+
+import dev.fermata.core.port.ObjectStore;
+import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchivedImage;
+import dev.fermata.core.schema.LogSpan;
+import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.ShardCut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads again, round and round, all that the latest cut needs: with each new cut two older ones
+ * with their spans, and one piece of an image. The cluster no longer has the bytes of a damaged
+ * object, so it mends the archive with a new image of each shard that needs that object.
+ */
+final class ArchiveScrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
+
+  /** More than are added meanwhile, so that each round ends. */
+  private static final int CUTS_AT_ONCE = 2;
+
+  private final ArchiveAccess access;
+  private final RandomGenerator random;
+
+  /** The damage by the name of the image that it spoils. It has only images of the latest cut. */
+  private final Map<String, String> spoiled = new TreeMap<>();
+
+  private long nextCut;
+  private long nextPiece;
+  private boolean busy;
+
+  ArchiveScrubber(ArchiveAccess access, RandomGenerator random) {
+    this.access = access;
+    this.random = random;
+  }
+
+  boolean isSpoiled(ArchivedImage image) {
+    return spoiled.containsKey(image.getName());
+  }
+
+  /** Why the latest cut cannot be restored, or "". */
+  String problem() {
+    return spoiled.values().stream()
+        .findFirst()
+        .map(it -> it + " A new image is being written.")
+        .orElse("");
+  }
+
+  void onCut(String url, ArchiveCut latest) {
+    var images = latest.getShardsList().stream().map(ShardCut::getImage).toList();
+    spoiled.keySet().retainAll(images.stream().map(ArchivedImage::getName).toList());
+    if (busy) {
+      return;
+    }
+    long first = images.stream().mapToLong(ArchivedImage::getFirstCut).min().orElseThrow();
+    long end = latest.getNumber() + 1;
+    if (nextCut == 0) {
+      // Leaders that change often would otherwise all read the same objects.
+      nextCut = random.nextLong(first, end);
+      nextPiece = random.nextInt(Integer.MAX_VALUE);
+    }
+    long from = nextCut < first || nextCut >= latest.getNumber() ? first : nextCut;
+    long to = Math.min(end, from + CUTS_AT_ONCE);
+    long piece = nextPiece;
+    busy = true;
+    access.use(
+        url,
+        archive -> {
+          var check = new Check(archive, images, new TreeMap<>());
+          LongStream.range(from, to).forEach(check::cut);
+          check.piece(piece);
+          return check.found;
+        },
+        found -> {
+          busy = false;
+          nextCut = to;
+          nextPiece++;
+          found.forEach(this::note);
+        },
+        _ -> busy = false);
+  }
+
+  private void note(String image, String damage) {
+    if (spoiled.putIfAbsent(image, damage) == null) {
+      LOG.error("{} The cuts that need it cannot be restored, so {} is replaced", damage, image);
+    }
+  }
+
+  /** One step's reads, which block. */
+  private record Check(Archive archive, List<ArchivedImage> images, Map<String, String> found) {
+    void cut(long number) {
+      var cut = new ArrayList<ShardCut>();
+      read(
+          images.stream().filter(it -> it.getFirstCut() <= number).toList(),
+          () -> cut.addAll(archive.cut(number).getShardsList()));
+      for (int shard = 0; shard < cut.size(); shard++) {
+        var image = images.get(shard);
+        for (var span : cut.get(shard).getSpansList()) {
+          if (image.getFirstCut() <= number && !span.getObject().isEmpty()) {
+            read(List.of(image), () -> archive.read(span.getObject(), LogSpan.parser()));
+          }
+        }
+      }
+    }
+
+    /** The pieces of all images are counted together, round and round. */
+    void piece(long count) {
+      long left = count % Math.max(1, images.stream().mapToLong(ArchivedImage::getPieces).sum());
+      for (var image : images) {
+        if (left >= 0 && left < image.getPieces()) {
+          var name = Archive.nameOfPiece(image.getName(), left);
+          read(List.of(image), () -> archive.read(name, Piece.parser()));
+        }
+        left -= image.getPieces();
+      }
+    }
+
+    private void read(List<ArchivedImage> needing, Runnable read) {
+      try {
+        read.run();
+      } catch (ObjectStore.Damaged e) {
+        needing.forEach(image -> found.put(image.getName(), String.valueOf(e.getMessage())));
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fermata.core.archive.Promotion;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.tuple.Namespace;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Only one cluster acts at a time, and a promotion claims no more than it can prove. */
+class FenceTest {
+  private final Region.Outside outside = new Region.Outside();
+  private final Region old = Region.archived(1, outside, _ -> {});
+
+  @Test
+  void aClusterThatCannotSeeItsFenceHasStoppedWhenThePromotionEnds() {
+    old.startArchive(it -> it.addWaived("bank").addWaived("shop"));
+    old.awaitCuts();
+    old.awaitCuts();
+    old.store.setConditions(20, 1);
+    old.finish("lost");
+    old.start("sleeper", (int) Promotion.WAIT.toSeconds() + 5);
+    Region.standby(2, outside).promoted();
+    old.fleet.scheduler.runFor(Promotion.WAIT.toMillis());
+    outside.posts.clear();
+
+    assertThat(old.fleet.<Outcome<Status>>await(then -> old.submit("late", "harmless", 0, then)))
+        .isInstanceOf(Outcome.Unknown.class);
+    assertThat(old.fleet.<Outcome<Status>>await(then -> old.clients().status("lost", 0, then)))
+        .isInstanceOf(Outcome.Unknown.class);
+    old.fleet.machines.keySet().forEach(old.fleet::kill);
+    old.fleet.machines.keySet().forEach(old.fleet::start);
+    old.fleet.scheduler.runFor(30_000);
+
+    assertThat(outside.posts).isEmpty();
+    assertThat(old.rows("done")).containsOnlyKeys("lost");
+  }
+
+  @Test
+  void aShortOutageOfTheStoreStopsNoCommitEvenWithAFailover() {
+    old.store.setConditions(20, 1);
+    old.fleet.kill("n1");
+    old.fleet.scheduler.runFor(20_000);
+    old.submit("harmless", "harmless", 0, _ -> {});
+    old.fleet.scheduler.runFor(3_000);
+
+    assertThat(old.status("harmless").getEnding().getCommitted()).isTrue();
+  }
+
+  @Test
+  void afterALongOutageAllGoesOnAndNoCallIsLost() {
+    old.store.setConditions(20, 1);
+    old.start("deed", 0);
+    old.fleet.scheduler.runFor(60_000);
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(20_000);
+
+    assertThat(old.status("deed").getEnding().getCommitted()).isTrue();
+    assertThat(outside.keysOf("deed", "once")).hasSize(1);
+  }
+
+  @Test
+  void noCommandLiftsAFence() {
+    old.store.setConditions(20, 1);
+    old.start("held", 0);
+    Region.standby(2, outside).promoted();
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(5_000);
+
+    assertThat(
+            List.<Object>of(
+                old.stopArchive(false),
+                old.stopArchive(true),
+                old.startArchive(_ -> {}),
+                setReadOnly(false)))
+        .allSatisfy(it -> assertThat(it).asString().contains("stays fenced"));
+    old.fleet.scheduler.runFor(10_000);
+    assertThat(outside.posts).isEmpty();
+  }
+
+  @Test
+  void aClusterThatWentOnByForceStopsOnceItFindsAFence() {
+    old.store.setConditions(20, 1);
+    old.abandonArchive();
+    Region.standby(2, outside).promoted();
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(5_000);
+
+    assertThat(setReadOnly(false)).asString().contains("stays fenced");
+  }
+
+  @Test
+  void aDeedThatWaitsForACutStaysUnsentWhileTheClusterIsReadOnly() {
+    old.store.setConditions(20, 1);
+    old.start("held", 0);
+    old.fleet.scheduler.runFor(2_000);
+    assertThat(setReadOnly(true)).isInstanceOf(Outcome.Done.class);
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(10_000);
+    assertThat(outside.posts).isEmpty();
+
+    Region.standby(2, outside).promoted().finish("held");
+    assertThat(outside.keysOf("held", "once")).hasSize(1);
+  }
+
+  @Test
+  void soDoesOneThatWaitsForItsRate() {
+    var rate =
+        new ServiceSettings(
+            Map.of(), Map.of(), Map.of("bank", ServiceLimits.parseRate("1/s")), Set.of());
+    old.<Admin.Deployed>done(
+        then ->
+            old.admin().deploy(Namespace.DEFAULT, Region.JAR, rate, Set.of(), Stamps.NONE, then));
+    old.store.setFull(true);
+    IntStream.range(0, 20).forEach(i -> old.start("e" + i, 600));
+    old.fleet.scheduler.runFor(25_000);
+    old.store.setFull(false);
+    old.fleet.awaitThat("the first leaves", () -> !outside.posts.isEmpty());
+
+    assertThat(setReadOnly(true)).isInstanceOf(Outcome.Done.class);
+    int sent = outside.posts.size();
+    old.fleet.scheduler.runFor(30_000);
+    assertThat(outside.posts).hasSize(sent).hasSizeLessThan(20);
+
+    setReadOnly(false);
+    old.fleet.scheduler.runFor(60_000);
+    assertThat(outside.posts).hasSize(20);
+  }
+
+  @Test
+  void aCopyOfTheStoreProvesNothing() {
+    old.start("parked", 20);
+    old.fleet.scheduler.runFor(5_000);
+    var elsewhere = new Region.Outside();
+    elsewhere.objects.putAll(outside.objects);
+    elsewhere.clock = outside.clock;
+    elsewhere.bucket.identity = "a replica";
+
+    var promoted = Region.standby(2, elsewhere).promoted();
+    promoted.fleet.scheduler.runFor(30_000);
+
+    assertThat(elsewhere.posts).isEmpty();
+    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
+  }
+
+  @Test
+  void aSlowClockDoesNotHideAStopByForce() {
+    long then = outside.clock.getAsLong();
+    old.store.setConditions(20, 1);
+    old.abandonArchive();
+
+    assertThat(promote("standby", then).doubt()).contains("stopped by force");
+  }
+
+  @Test
+  void aPromotionThatWouldFenceNobodyIsRefused() {
+    long now = outside.clock.getAsLong();
+    assertThat(promote("first", now)).isEqualTo(promote("first", now + 1));
+    assertThatThrownBy(() -> promote("second", now))
+        .hasMessageContaining("first has been promoted");
+  }
+
+  @Test
+  void soIsOneFromAStoppedArchive() {
+    old.stopArchive(false);
+    old.fleet.scheduler.runFor(5_000);
+
+    assertThatThrownBy(() -> promote("standby", 0)).hasMessageContaining("was stopped");
+  }
+
+  private Promotion promote(String heir, long wallMillis) {
+    return Promotion.fence(old.archive, heir, wallMillis, new Promotion.Word(false, false));
+  }
+
+  private Outcome<Boolean> setReadOnly(boolean readOnly) {
+    return old.fleet.await(then -> old.admin().setReadOnly(readOnly, then));
+  }
+}
