@@ -72,8 +72,8 @@ final class Correspondents {
           it.letter().request(0),
           outcome -> {
             if (purgesJournals
-                && outcome instanceof Outcome.Refused<MessageStatus>(_, var why)
-                && fateIn(why) == Fate.FORGOTTEN) {
+                && outcome instanceof Outcome.Refused<MessageStatus>(var why, _)
+                && why == Why.FORGOTTEN) {
               forgotten.add(it);
             } else if (!(outcome instanceof Outcome.Done<MessageStatus>(var status)
                 && status.getReply().equals(it.status().getReply()))) {
