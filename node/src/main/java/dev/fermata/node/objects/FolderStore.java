@@ -63,11 +63,12 @@ final class FolderStore implements ObjectStore {
     return unlessMissing(
             () -> {
               // NFS remembers for a minute that a name was missing, unless its folder is opened.
-              Files.newDirectoryStream(folderOf(file)).close();
-              var facts = Files.readAttributes(file, "unix:ino,ctime");
-              return new Stat(
-                  Files.getLastModifiedTime(file).toMillis(),
-                  facts.get("ino") + " " + facts.get("ctime"));
+              try (var _ = Files.newDirectoryStream(folderOf(file))) {
+                var facts = Files.readAttributes(file, "unix:ino,ctime");
+                return new Stat(
+                    Files.getLastModifiedTime(file).toMillis(),
+                    facts.get("ino") + " " + facts.get("ctime"));
+              }
             })
         .orElse(null);
   }
