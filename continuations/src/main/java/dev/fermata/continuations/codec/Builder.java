@@ -3,7 +3,11 @@ package dev.fermata.continuations.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.FrozenMap;
+import dev.fermata.continuations.library.FrozenSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -12,14 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The stack machine that rebuilds a graph from the steps of a {@link Walk}. */
 final class Builder implements Steps {
+  private static final String LIST_HOLDS_ITS_VIEW =
+      "A subList is reached from an element of its own list: keep a copy of it instead";
+
   private final Constants constants;
   private final List<@Nullable Object> stack = new ArrayList<>();
   private final List<Object> byNumber = new ArrayList<>();
 
-  /**
-   * The fills of collections that hash or compare their elements, to repeat if there is a cycle.
-   */
-  private final List<Runnable> keyedFills = new ArrayList<>();
+  /** The collections that hash or compare their elements, and may be part of a cycle. */
+  private final List<KeyedFill> keyedFills = new ArrayList<>();
+
+  /** The views of lists that may have been made before their lists were filled. */
+  private final List<List<?>> listViews = new ArrayList<>();
 
   /** Whether any object was referred to twice. Without that there can be no cycle. */
   private boolean maybeCyclic;
@@ -29,15 +37,43 @@ final class Builder implements Steps {
   }
 
   /**
-   * Repeats the keyed fills, since a key in a cycle may have been hashed too early. Returns the
-   * root.
+   * Returns the root.
+   *
+   * @throws Shape.Unfit if a collection in a cycle has not come back as it was
    */
   @Nullable Object finish() {
     if (stack.size() != 1) {
       throw new IllegalStateException("the steps left " + stack.size() + " roots");
     }
-    keyedFills.forEach(Runnable::run);
+    try {
+      for (var view : listViews) {
+        var _ = view.size();
+      }
+    } catch (ConcurrentModificationException _) {
+      throw new Shape.Unfit(LIST_HOLDS_ITS_VIEW);
+    }
+    settleKeyedFills();
     return stack.getFirst();
+  }
+
+  /**
+   * Fills again until each collection is whole. A key in a cycle may have been hashed too early,
+   * and a comparator may look in a collection that is itself not whole yet.
+   */
+  private void settleKeyedFills() {
+    List<KeyedFill> before = List.of();
+    for (int round = 0; ; round++) {
+      var broken = keyedFills.stream().filter(fill -> !fill.isWhole()).toList();
+      if (broken.isEmpty()) {
+        return;
+      } else if (broken.equals(before) || round > keyedFills.size()) {
+        throw new Shape.Unfit(
+            "The keys of a collection cannot be hashed or compared until it is filled: let"
+                + " hashCode and comparators look elsewhere");
+      }
+      broken.forEach(KeyedFill::attempt);
+      before = broken;
+    }
   }
 
   @Override
@@ -69,7 +105,19 @@ final class Builder implements Steps {
 
   @Override
   public void create(Shape shape, int parts) {
-    push(shape.create().apply(pop(parts)));
+    Parts head = pop(parts);
+    if (!maybeCyclic || !shape.name().equals(CollectionShapes.DERIVED.name())) {
+      push(shape.create().apply(head));
+      return;
+    }
+    try {
+      push(shape.create().apply(head));
+    } catch (IndexOutOfBoundsException _) {
+      throw new Shape.Unfit(LIST_HOLDS_ITS_VIEW);
+    }
+    if (stack.getLast() instanceof List<?> view) {
+      listViews.add(view);
+    }
   }
 
   @Override
@@ -80,12 +128,9 @@ final class Builder implements Steps {
       shape.fill().accept(object, body);
       return;
     }
-    keyedFills.add(() -> shape.fill().accept(object, body));
-    try {
-      shape.fill().accept(object, body); // Fill now too, for objects that are built from this one.
-    } catch (RuntimeException _) {
-      // A key's fields are not set yet. The second fill will succeed, or throw.
-    }
+    var fill = new KeyedFill(shape, object, body);
+    keyedFills.add(fill);
+    fill.attempt();
   }
 
   @Override
@@ -94,7 +139,9 @@ final class Builder implements Steps {
   }
 
   private static boolean isKeyed(Object object) {
-    return object instanceof Set || object instanceof Map || object instanceof PriorityQueue;
+    return Shapes.isJdk(object.getClass())
+        ? object instanceof Set || object instanceof Map || object instanceof PriorityQueue
+        : object instanceof FrozenSet || object instanceof FrozenMap;
   }
 
   private void push(Object object) {
@@ -110,5 +157,36 @@ final class Builder implements Steps {
     var parts = new Parts(top.toArray());
     top.clear();
     return parts;
+  }
+
+  /** Not a record, since its {@code equals} must not run that of a half-built collection. */
+  private static final class KeyedFill {
+    private final Shape shape;
+    private final Object collection;
+    private final Parts body;
+
+    KeyedFill(Shape shape, Object collection, Parts body) {
+      this.shape = shape;
+      this.collection = collection;
+      this.body = body;
+    }
+
+    void attempt() {
+      try {
+        shape.fill().accept(collection, body);
+      } catch (RuntimeException _) {
+        // What a key or the comparator needs is not there yet, so the collection is not whole.
+      }
+    }
+
+    /** Whether it finds each of its keys, and is taken apart into the very same parts. */
+    boolean isWhole() {
+      try {
+        var now = shape.body().apply(collection);
+        return Arrays.equals(now.values(), body.values(), (a, b) -> a == b ? 0 : 1);
+      } catch (RuntimeException _) {
+        return false;
+      }
+    }
   }
 }

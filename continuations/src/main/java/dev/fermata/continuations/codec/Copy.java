@@ -2,6 +2,7 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.runtime.Location;
 import java.util.ConcurrentModificationException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,12 @@ final class Copy {
     var shared = Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> standIn);
     new Walk(constants, false, it -> isShared(it) ? shared : shapes.exactlyOf(it), builder)
         .from(value);
-    return builder.finish();
+    try {
+      return builder.finish();
+    } catch (Shape.Unfit e) {
+      throw new UnsavableException(
+          "%s: cannot copy a cycle of objects. %s.".formatted(Location.here(), e.getMessage()));
+    }
   }
 
   private boolean isShared(Object value) {
