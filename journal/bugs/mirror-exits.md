@@ -10,7 +10,7 @@ Only a 410 of the change feed was caught.
 
 ## Fix
 
-The mirror says so, and loads the snapshot again. A channel that always takes longer to read than a snapshot lasts still never loads.
+The mirror says so, and loads the snapshot again. A channel that always takes longer to read than a snapshot lasts [still never loaded](1063-slow-channel-never-loads.md).
 
 ## Test
 

@@ -68,6 +68,12 @@ final class PageRead {
   private Loop.Timer cutOffCheck;
   private boolean awaitsPosition;
   private boolean isContinued;
+
+  /**
+   * A scan of all keys may take any time, so its later pages also use what the change feed keeps.
+   */
+  private boolean isLaterPage;
+
   private boolean isFinished;
   private boolean scansSideBySide;
   private long searchingSince;
@@ -133,6 +139,7 @@ final class PageRead {
           } else if (cursor.equals(Cursors.firstPageAt(cursor.getPosition()))) {
             startAt(cursor.getPosition(), now);
           } else if (isPossible(cursor, now)) {
+            isLaterPage = true;
             isContinued = true;
             firstMapShards = cursor.getShards();
             begin(
@@ -224,6 +231,7 @@ final class PageRead {
             .setPosition(SerialOrder.previous(position)) // A client may name a commit's own.
             .setQuery(queries.get(shardQuery.query))
             .setLimit(Math.max(rows, 1))
+            .setUsesArchive(isLaterPage && queries.get(shardQuery.query).getEveryKey())
             .setParty(party)
             .setReader(reader.stored(""))
             .setAfter(shardQuery.range.getAfter());

@@ -208,6 +208,21 @@ class SnapshotsTest {
   }
 
   @Test
+  void aScanOfEveryKeyLastsAsLongAsTheChangesAreKept() {
+    var _ = rig.keepChanges();
+    rig.commitNow(openAccounts());
+    var after = readAll(rig, ALL_MONEY, 1).getFirst().next();
+    var rest = read(rig, ALL_MONEY, 100, after);
+    for (int i = 0; i < 20; i++) {
+      rig.commitNow(openAccounts());
+      rig.save();
+      rig.loop.runFor(10_000);
+    }
+
+    assertThat(read(rig, ALL_MONEY, 100, after)).isInstanceOf(Outcome.Done.class).isEqualTo(rest);
+  }
+
+  @Test
   void aCursorThatWasNotGivenForTheseQueriesIsInvalid() {
     rig.commitNow(openAccounts());
     var next = requireNonNull(readAll(rig, ALL_MONEY, 1).getFirst().next());
