@@ -252,6 +252,14 @@ public final class Client implements AutoCloseable {
     block(async.replyFailure(token, status, answer));
   }
 
+  /** The name of the namespace that this client acts in, which may follow from its token. */
+  public String namespace() {
+    return requests
+        .ask("GET", "/v1/namespace", null, TO_ANSWER, JsonNode.class)
+        .required("name")
+        .asText();
+  }
+
   /** Nodes, shards and leaders, as {@code GET /v1/cluster} gives them. */
   public JsonNode cluster() {
     return requests.ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);

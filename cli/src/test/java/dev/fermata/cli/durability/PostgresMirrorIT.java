@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -45,6 +46,7 @@ class PostgresMirrorIT {
   private Path database;
 
   private final List<Process> mirrors = new ArrayList<>();
+  private volatile String namespace = "north";
 
   @AfterEach
   void killMirrors() {
@@ -95,11 +97,11 @@ class PostgresMirrorIT {
     }
   }
 
-  /** The node is a stand-in, since a real snapshot takes 45 s to expire. */
+  /** The node is a stand-in, since a real snapshot takes long to expire. */
   @Test
   void aSnapshotThatExpiresIsLoadedAgain() throws IOException, SQLException {
     var reads = new AtomicInteger();
-    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var node = standInForANode();
     node.createContext(
         "/",
         exchange -> {
@@ -141,7 +143,7 @@ class PostgresMirrorIT {
   @Test
   void aMirrorThatFreezesInATransactionIsOvertaken() throws Exception {
     var serving = new AtomicBoolean();
-    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var node = standInForANode();
     node.createContext(
         "/",
         exchange -> {
@@ -196,7 +198,7 @@ class PostgresMirrorIT {
   /** Each mirror gets 120 MB, and has a heap of 64. */
   @Test
   void aSnapshotMayBeLargerThanTheHeap() throws IOException, SQLException {
-    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var node = standInForANode();
     node.createContext(
         "/",
         exchange -> {
@@ -241,6 +243,73 @@ class PostgresMirrorIT {
       startMirrors(postgres, List.of("http://127.0.0.1:1"));
       awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
     }
+  }
+
+  /** The tables are those of a release that stored no namespace, and so may have mixed two. */
+  @Test
+  void aChannelsRowsBelongToOneNamespace() throws IOException, SQLException {
+    var node = standInForANode();
+    serve(node, "/v1/reads", () -> "{\"position\": \"c\", \"results\": [[]]}");
+    serve(node, "/v1/changes", () -> "{\"changes\": [], \"next\": \"d\"}");
+    node.start();
+    var urls = List.of("http://127.0.0.1:" + node.getAddress().getPort());
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TABLE fermata_positions (channel text PRIMARY KEY, position text NOT NULL);
+          CREATE TABLE fermata_tuples (channel text, key text, tuple jsonb, count bigint);
+          CREATE INDEX fermata_tuples_by_key ON fermata_tuples (channel, key, jsonb_hash(tuple));
+          INSERT INTO fermata_positions VALUES ('orders', 'b');
+          INSERT INTO fermata_tuples VALUES ('orders', 'of another team', '{}', 1)
+          """);
+      startMirrors(postgres, urls);
+      CHANNELS.forEach(channel -> awaitPosition(postgres, channel, "c"));
+      assertThat(postgres.query("SELECT key FROM fermata_tuples")).isEmpty();
+      killMirrors();
+
+      namespace = "south";
+      startMirrors(postgres, urls);
+
+      Await.require("their refusal", () -> mirrors.stream().noneMatch(Process::isAlive));
+      assertThat(contentOf(log().toFile())).contains("another namespace than 'south'");
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  void aLockThatTimesOutIsTriedAgain() throws IOException, SQLException {
+    try (var postgres = new Postgres(database);
+        var connection = DriverManager.getConnection(postgres.url());
+        var statement = connection.createStatement()) {
+      statement.execute("ALTER DATABASE postgres SET lock_timeout = 100");
+      statement.execute("SELECT pg_advisory_lock(hashtext('fermata_tuples'))");
+      startMirrors(postgres, List.of("http://127.0.0.1:1"));
+      Await.require("a timeout", () -> contentOf(log().toFile()).contains("lock timeout"));
+      statement.execute("SELECT pg_advisory_unlock_all()");
+
+      awaitRowForEachChannel(postgres, "SELECT channel FROM fermata_positions");
+      assertThat(mirrors).allMatch(Process::isAlive);
+    }
+  }
+
+  private HttpServer standInForANode() throws IOException {
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    serve(node, "/v1/namespace", () -> "{\"name\": \"" + namespace + "\"}");
+    return node;
+  }
+
+  private static void serve(HttpServer node, String path, Supplier<String> json) {
+    node.createContext(
+        path,
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(json.get().getBytes(UTF_8));
+          exchange.close();
+        });
   }
 
   private static void awaitRowForEachChannel(Postgres postgres, String sql) {

@@ -31,8 +31,12 @@ public final class Mirror {
    */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(20);
 
-  /** The SQL states for a lost connection, a standby, a rollback, no resources and a shutdown. */
-  private static final List<String> TRANSIENT_STATES = List.of("08", "25006", "40", "53", "57");
+  /**
+   * The SQL states for a lost connection, a standby, a rollback, no resources, a shutdown, and the
+   * timeouts of transactions and locks.
+   */
+  private static final List<String> TRANSIENT_STATES =
+      List.of("08", "25006", "40", "53", "57", "25P03", "25P04", "55P03");
 
   private final Client fermata;
   private final String channel;
@@ -64,6 +68,7 @@ public final class Mirror {
       settings.setProperty("socketTimeout", Long.toString(patience.toSeconds()));
       try (var connection = DriverManager.getConnection(jdbcUrl, settings)) {
         var table = MirrorTable.open(connection, channel, patience.dividedBy(2));
+        table.claimFor(fermata.namespace());
         while (true) {
           advance(table);
           patience = FIRST_PATIENCE;

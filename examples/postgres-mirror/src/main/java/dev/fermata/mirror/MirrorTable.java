@@ -27,6 +27,7 @@ final class MirrorTable {
       CREATE TABLE IF NOT EXISTS fermata_positions (
         channel text PRIMARY KEY,
         position text NOT NULL);
+      ALTER TABLE fermata_positions ADD IF NOT EXISTS namespace text;
       CREATE TABLE IF NOT EXISTS fermata_tuples (
         channel text NOT NULL,
         key text NOT NULL,
@@ -41,6 +42,8 @@ final class MirrorTable {
       SELECT FROM pg_class JOIN pg_namespace AS n ON n.oid = relnamespace
       WHERE nspname = current_schema()
         AND relname IN ('fermata_positions', 'fermata_tuples', 'fermata_tuples_by_key')
+        AND (relname <> 'fermata_positions' OR EXISTS (
+          SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = 'namespace'))
       HAVING count(*) = 3
       """;
 
@@ -94,6 +97,29 @@ final class MirrorTable {
         "INSERT INTO fermata_positions VALUES (?, ?) ON CONFLICT DO NOTHING", channel, NOT_LOADED);
     connection.setAutoCommit(false);
     return table;
+  }
+
+  /**
+   * Keeps out the mirrors of other namespaces, in which this position is just as valid. Rows that
+   * no namespace has claimed may be a mixture, so they are loaded anew.
+   */
+  void claimFor(String namespace) throws SQLException {
+    update(
+        "UPDATE fermata_positions SET namespace = ?, position = ? WHERE channel = ? AND namespace IS NULL",
+        namespace,
+        NOT_LOADED,
+        channel);
+    boolean isOwn =
+        finds(
+            "SELECT FROM fermata_positions WHERE channel = ? AND namespace = ?",
+            channel,
+            namespace);
+    connection.commit();
+    if (!isOwn) {
+      throw new IllegalStateException(
+          "These tables have the '%s' of another namespace than '%s'. Give each namespace a schema of its own, with currentSchema in the URL."
+              .formatted(channel, namespace));
+    }
   }
 
   String position() throws SQLException {
