@@ -14,7 +14,8 @@ If it cannot in time, the answer is 503, never `running`, which would contradict
 | A hold on each child's id, in the commit's prepare | It is the whole cure, but makes up to thousands of homes parties to a commit. Not built. |
 | A home that knows no such id asks the parent | An id does not name its parent. |
 
-**What is left.** Whoever learns the id from one of the commit's tuples or after-commit calls, and not from its ack, can still be early. Asking for the parent's status first closes that.
+**What is left.** Whoever learns the id from one of the commit's tuples or after-commit calls, and not from its ack, can still be early. Asking for the parent's status first closes that. `EarlyNewsOfAChildTest` shows it.
+Holding the tuples or the calls back would let one shard's outage block other workflows' channels and services, and was not built.
 
 **Test.** `ChildrenAfterTheAckTest`. The simulation only checked that each child ran in the end.
 

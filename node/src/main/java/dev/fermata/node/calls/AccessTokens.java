@@ -3,14 +3,16 @@ package dev.fermata.node.calls;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.node.loop.LaneLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's access token for one OAuth client. It is fetched when a call needs it, and renewed in
- * the background once half of its life has passed. It is only ever in memory.
+ * A node's access token for one OAuth client. It is fetched when a call needs it, and renewed once
+ * half of its life has passed. It is only ever in memory. All lanes share it, since at some servers
+ * a client's new token ends its last.
  */
 final class AccessTokens {
   private static final int UNAUTHORIZED = 401;
@@ -24,41 +26,62 @@ final class AccessTokens {
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
 
-  /** Bounds how often retries can make a lane fetch a token. */
+  /** Bounds how often retries can make a node fetch a token. */
   private static final long COUNTS_AS_NEW_MILLIS = 1_000;
 
-  private record Waiter(Consumer<String> granted, Consumer<String> failed) {}
+  /** How long calls wait for a renewal that may end their token, before they use that anyway. */
+  private static final long RENEWAL_MILLIS = 500;
+
+  private record Waiter(LaneLoop lane, Consumer<String> granted, Consumer<String> failed) {}
 
   private final OAuthClient client;
-  private final Loop loop;
-  private final CallTransport server;
+
+  /** Any lane, since all have one clock. */
+  private final Loop clock;
+
   private List<Waiter> waiting = new ArrayList<>();
   private @Nullable String token;
   private long expiresAt;
   private long nextFetchAt = Long.MIN_VALUE;
   private long newUntil = Long.MIN_VALUE;
   private boolean fetching;
+  private long waitUntil = Long.MIN_VALUE;
   private String lastError = "";
 
-  AccessTokens(OAuthClient client, Loop loop, CallTransport server) {
+  AccessTokens(OAuthClient client, Loop clock) {
     this.client = client;
-    this.loop = loop;
-    this.server = server;
+    this.clock = clock;
   }
 
   /** Calls back with a token, or with the reason why there is none. No reason holds a secret. */
-  void authorize(Consumer<String> granted, Consumer<String> failed) {
-    if (!fetching && loop.millis() >= nextFetchAt) {
+  synchronized void authorize(
+      LaneLoop lane, CallTransport server, Consumer<String> granted, Consumer<String> failed) {
+    if (!fetching && clock.millis() >= nextFetchAt) {
       fetching = true;
-      long askedAt = loop.millis();
+      long askedAt = clock.millis();
+      waitUntil = askedAt + RENEWAL_MILLIS;
+      lane.after(RENEWAL_MILLIS, this::goOnWithOldToken);
       server.send(client.tokenRequest(), result -> onFetched(askedAt, result));
     }
-    if (token != null && loop.millis() < expiresAt) {
-      granted.accept(token);
+    var usable = usableToken();
+    if (usable != null) {
+      granted.accept(usable);
     } else if (fetching && waiting.size() < MAX_WAITING) {
-      waiting.add(new Waiter(granted, failed));
+      waiting.add(new Waiter(lane, granted, failed));
     } else {
       failed.accept(fetching ? "too many calls wait for a token" : lastError);
+    }
+  }
+
+  private @Nullable String usableToken() {
+    long now = clock.millis();
+    return now < expiresAt && !(fetching && now < waitUntil) ? token : null;
+  }
+
+  private synchronized void goOnWithOldToken() {
+    var old = usableToken();
+    if (old != null) {
+      serveWaiters(old);
     }
   }
 
@@ -72,20 +95,24 @@ final class AccessTokens {
       then.accept(result);
       return;
     }
-    if (used.equals(token)) {
-      drop();
-    }
+    dropIfCurrent(used);
     then.accept(
         new CallTransport.Responded(
             UNAUTHORIZED, response.body(), response.headers(), response.truncated(), true));
   }
 
   /**
-   * For a call whose token was rejected, perhaps on another lane. The retries of many calls share
+   * For a call whose token was rejected, perhaps on another node. The retries of many calls share
    * one new token.
    */
-  void replaceUnlessJustDone() {
-    if (token != null && loop.millis() >= newUntil) {
+  synchronized void replaceUnlessJustDone() {
+    if (token != null && clock.millis() >= newUntil) {
+      drop();
+    }
+  }
+
+  private synchronized void dropIfCurrent(String used) {
+    if (used.equals(token)) {
       drop();
     }
   }
@@ -93,27 +120,28 @@ final class AccessTokens {
   private void drop() {
     token = null;
     nextFetchAt = Long.MIN_VALUE;
-    newUntil = loop.millis() + COUNTS_AS_NEW_MILLIS;
+    newUntil = clock.millis() + COUNTS_AS_NEW_MILLIS;
   }
 
-  private void onFetched(long askedAt, CallTransport.Result result) {
+  private synchronized void onFetched(long askedAt, CallTransport.Result result) {
     fetching = false;
     var fresh = result instanceof CallTransport.Responded response ? read(askedAt, response) : null;
     if (result instanceof CallTransport.Broken broken) {
       lastError = client + ": " + broken.why();
     }
     if (fresh == null) {
-      nextFetchAt = loop.millis() + PAUSE_AFTER_FAILURE_MILLIS;
+      nextFetchAt = clock.millis() + PAUSE_AFTER_FAILURE_MILLIS;
     }
-    var served = waiting;
+    serveWaiters(fresh != null ? fresh : usableToken());
+  }
+
+  private void serveWaiters(@Nullable String given) {
+    var error = lastError;
+    for (var waiter : waiting) {
+      waiter.lane.execute(
+          given == null ? () -> waiter.failed.accept(error) : () -> waiter.granted.accept(given));
+    }
     waiting = new ArrayList<>();
-    for (var waiter : served) {
-      if (fresh == null) {
-        waiter.failed.accept(lastError);
-      } else {
-        waiter.granted.accept(fresh);
-      }
-    }
   }
 
   private @Nullable String read(long askedAt, CallTransport.Responded response) {

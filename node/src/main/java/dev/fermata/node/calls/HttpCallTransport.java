@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.node.calls.Logins.Login;
 import dev.fermata.node.loop.LaneLoop;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -41,9 +42,6 @@ public final class HttpCallTransport implements CallTransport {
   /** A pool's key: the endpoint, and the service's name, which is empty for a shared pool. */
   private record Owner(Endpoint endpoint, String service, Kind kind) {}
 
-  /** An OAuth client, and the way to its server with the certificate of the calls' namespace. */
-  private record Login(OAuthClient client, Endpoint server) {}
-
   private record Route(RequestHeaders requestHeaders, ConnectionPool pool, @Nullable Login login) {}
 
   private final Connector connector;
@@ -55,7 +53,8 @@ public final class HttpCallTransport implements CallTransport {
   private final AnswerGate gate;
   private final Map<Service, Route> routes = new HashMap<>();
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
-  private final Map<Login, AccessTokens> tokens = new HashMap<>();
+  private final Logins logins;
+  private final MemoryBudget memory;
 
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
@@ -83,6 +82,19 @@ public final class HttpCallTransport implements CallTransport {
       int maxSockets,
       MemoryBudget memory,
       Spool spool) {
+    this(loop, credentials, proxies, maxSockets, memory, spool, new Logins());
+  }
+
+  private HttpCallTransport(
+      LaneLoop loop,
+      Supplier<ServiceCredentials> credentials,
+      Proxies proxies,
+      int maxSockets,
+      MemoryBudget memory,
+      Spool spool,
+      Logins logins) {
+    this.logins = logins;
+    this.memory = memory;
     this.gate = new AnswerGate(loop, memory, spool);
     this.connector = new Connector(loop);
     this.loop = loop;
@@ -90,6 +102,11 @@ public final class HttpCallTransport implements CallTransport {
     this.credentials = credentials.get();
     this.proxies = proxies;
     this.maxSockets = maxSockets;
+  }
+
+  /** A transport like this one for another lane of its node, with which it shares access tokens. */
+  public HttpCallTransport forLane(LaneLoop other, Spool spool) {
+    return new HttpCallTransport(other, latest, proxies, maxSockets, memory, spool, logins);
   }
 
   @Override
@@ -118,18 +135,13 @@ public final class HttpCallTransport implements CallTransport {
           .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
-    var source =
-        tokens.computeIfAbsent(
-            login,
-            _ ->
-                new AccessTokens(
-                    login.client(),
-                    loop,
-                    (request, result) -> askForToken(login.server(), request, result)));
+    var source = logins.of(login, loop);
     if (post.http().getNeedsNewToken()) {
       source.replaceUnlessJustDone();
     }
     source.authorize(
+        loop,
+        (request, result) -> askForToken(login.server(), request, result),
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
           var open = routeOf(post);
@@ -152,17 +164,11 @@ public final class HttpCallTransport implements CallTransport {
     if (credentials != latest.get()) {
       credentials = latest.get();
       routes.clear();
-      tokens
-          .keySet()
-          .removeIf(login -> !credentials.has(login.client()) || !isCurrent(login.server().tls()));
+      logins.keepOnly(credentials);
     }
     boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
     return routes.computeIfAbsent(
         new Service(post.service(), post.baseUrl(), Kind.of(post), needsTunnel), this::routeTo);
-  }
-
-  private boolean isCurrent(@Nullable ServiceTls tls) {
-    return tls == null || credentials.has(tls);
   }
 
   private void askForToken(Endpoint endpoint, Post post, Consumer<Result> then) {

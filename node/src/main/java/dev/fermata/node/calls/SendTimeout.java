@@ -2,9 +2,11 @@ package dev.fermata.node.calls;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /**
  * Relaxes TCP's timeout where Linux would lose a once call only because its service is busy: while
@@ -20,6 +22,10 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
 
   private static final int CHECK_MILLIS = 2_000;
 
+  /** Linux has this from 6.15 on. Without it, probes of a full window come up to 120 s apart. */
+  static final IntegerUnixChannelOption MAX_BACKOFF =
+      new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
+
   private final EpollSocketChannel socket;
   private final boolean multiplexed;
   private boolean watching;
@@ -28,6 +34,14 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
   SendTimeout(EpollSocketChannel socket, boolean multiplexed) {
     this.socket = socket;
     this.multiplexed = multiplexed;
+  }
+
+  private void probeOften() {
+    try {
+      socket.config().setOption(MAX_BACKOFF, UNACKNOWLEDGED_MILLIS);
+    } catch (ChannelException _) {
+      // An older kernel notices a broken link later.
+    }
   }
 
   @Override
@@ -51,6 +65,9 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
     var tcp = socket.tcpInfo();
     // With a full window TCP sends only probes, and counts those that are unanswered.
     boolean isBusy = tcp.unacked() == 0 && tcp.backoff() > 0 && tcp.probes() <= 1;
+    if (isBusy) {
+      probeOften();
+    }
     // The timeout would also cut the keepalive probes short. After a flush, a check restores it.
     boolean onlyWaits = !multiplexed && tcp.unacked() == 0 && tcp.backoff() == 0;
     int wanted = isBusy || onlyWaits ? 0 : UNACKNOWLEDGED_MILLIS;

@@ -92,6 +92,7 @@ final class Node {
   private final StoreClients stores = new StoreClients();
   private final List<Lane> lanes = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private @Nullable HttpCallTransport lastCallTransport;
 
   Node(Options options) throws IOException {
     this.options = options;
@@ -206,14 +207,7 @@ final class Node {
               tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
             }
           }
-          CallTransport http =
-              new HttpCallTransport(
-                  loop,
-                  serviceCredentials,
-                  Proxies.ofThisProcess(),
-                  shareOfSockets(),
-                  nodeState.memory(),
-                  new Spool(options.data, threads.loops().size()));
+          CallTransport http = callTransportFor(loop);
           var callTransport = tracing == null ? http : tracing.around(http);
           var lane =
               new Lane(
@@ -231,6 +225,21 @@ final class Node {
           started.complete(lane);
         });
     return started.join();
+  }
+
+  private HttpCallTransport callTransportFor(LaneLoop loop) {
+    var spool = new Spool(options.data, threads.loops().size());
+    lastCallTransport =
+        lastCallTransport == null
+            ? new HttpCallTransport(
+                loop,
+                serviceCredentials,
+                Proxies.ofThisProcess(),
+                shareOfSockets(),
+                nodeState.memory(),
+                spool)
+            : lastCallTransport.forLane(loop, spool);
+    return lastCallTransport;
   }
 
   private void serve(InetAddress own, Meters meters) throws IOException {

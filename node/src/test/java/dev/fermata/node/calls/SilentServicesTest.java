@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -101,6 +102,25 @@ class SilentServicesTest {
         assertThat(cut.join()).isEqualTo(new Responded(204, ByteString.EMPTY));
         assertThat(forgotten.get(30, SECONDS)).isInstanceOf(Broken.class);
       }
+    }
+  }
+
+  /** By then TCP's own probes would be a minute apart, and it takes two. */
+  @Test
+  void aLinkThatBreaksLongAfterTheWindowHasFilledIsNoticed() throws Exception {
+    assumeTrue(Netty.usesEpoll(loop.thread()));
+    try (var busy = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var target = Target.parse("http://127.0.0.1:" + busy.getLocalPort());
+      var channel = dial(target);
+      assumeThatCode(() -> channel.config().getOption(SendTimeout.MAX_BACKOFF))
+          .doesNotThrowAnyException();
+      var result =
+          call(poolOf(target, channel), target, false, ByteString.copyFrom(new byte[16 << 20]));
+      assertThatThrownBy(() -> result.get(32, SECONDS)).isInstanceOf(TimeoutException.class);
+
+      channel.config().setOption(new IntegerUnixChannelOption("IP_MINTTL", 0, 21), 255);
+
+      assertThat(result.get(70, SECONDS)).isInstanceOf(Broken.class);
     }
   }
 
@@ -306,9 +326,13 @@ class SilentServicesTest {
   }
 
   private CompletableFuture<Result> call(ConnectionPool pool, Target target, boolean once) {
+    return call(pool, target, once, ByteString.EMPTY);
+  }
+
+  private CompletableFuture<Result> call(
+      ConnectionPool pool, Target target, boolean once, ByteString body) {
     var http = HttpOptions.getDefaultInstance();
-    var post =
-        new Post("desk", "", "ask", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, once);
+    var post = new Post("desk", "", "ask", "w", "k", "t", "", body, 0, http, false, once);
     var headers = new RequestHeaders(target, List.of());
     var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
     var result = new CompletableFuture<Result>();

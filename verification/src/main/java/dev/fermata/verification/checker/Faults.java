@@ -13,6 +13,11 @@ record Faults(List<Fault> all, long lingerMicros) {
     return all.stream().anyMatch(fault -> overlaps(fault, from, to));
   }
 
+  boolean anyFailureDuring(long from, long to) {
+    return all.stream()
+        .anyMatch(fault -> fault.kind() != Fault.Kind.STOP && overlaps(fault, from, to));
+  }
+
   /** Whether one freeze could have held a worker up for all of this time. */
   boolean frozenThroughout(long from, long to) {
     return all.stream()

@@ -76,7 +76,7 @@ final class Quotes {
   private static List<String> sureSuppliers(WorkflowEvidence ended) {
     var requests = ended.calls("quote");
     boolean mayBeLate = ended.outlived(ended.input().path("quoteTimeoutMs").asLong());
-    boolean disturbed = ended.wasDisturbed();
+    boolean disturbed = ended.mayHaveLostACall();
     var sure = new ArrayList<String>();
     for (var supplier : ended.input().path("suppliers")) {
       var name = supplier.path("name").asText();

@@ -130,6 +130,11 @@ public final class WorkflowEvidence {
     return outcome.seenAt() - submission.beganAt() >= timeoutMillis * 1000;
   }
 
+  /** Whether a fault other than a clean stop may have lost one of its once calls. */
+  public boolean mayHaveLostACall() {
+    return faults.anyFailureDuring(submission.beganAt(), outcome.seenAt());
+  }
+
   /** Whether a fault may have cost the workflow a worker or a connection. */
   public boolean wasDisturbed() {
     return faults.anyDuring(submission.beganAt(), outcome.seenAt());

@@ -166,6 +166,8 @@ public sealed interface Event {
     public enum Kind {
       /** A process is gone, with all that it was about to do. */
       CRASH,
+      /** A process has stopped in good order. Keyed calls may be repeated, but no call is lost. */
+      STOP,
       /** A process is paused, slowed or cut off, and may later finish what it was about to do. */
       FREEZE
     }

@@ -5,13 +5,23 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 
-/** Makes one once call. */
+/** Makes one once call, or leaves that to a child. */
 public final class Wiring {
   public record Nothing() {}
 
+  public record Child(String id) {}
+
   static final Operation<Nothing, Nothing> WIRE = Operation.of("bank", "wire", Nothing.class);
 
+  static final Operation<Child, Nothing> TELL = Operation.of("bank", "tell", Nothing.class);
+
   private Wiring() {}
+
+  @Workflow
+  public static Nothing delegate(Flow flow, Nothing nothing) {
+    flow.callAfterCommit(TELL, new Child(flow.startAfterCommit("wire", nothing)));
+    return nothing;
+  }
 
   @Workflow
   public static Nothing wire(Flow flow, Nothing nothing) {

@@ -1,6 +1,7 @@
 package dev.fermata.verification.simulation.faults;
 
 import dev.fermata.memory.MemoryLoop;
+import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Computer;
 import java.time.Duration;
 import java.util.List;
@@ -41,14 +42,21 @@ final class Crashes {
   static boolean restart(ActiveFault active) {
     var victim = active.victim;
     var loops = victim.loops();
+    var lanes = victim.lanes();
+    var world = active.fleet.world;
+    long beganAt = world.micros();
+    int[] busy = {lanes.size()};
     Runnable exit =
         () -> {
-          if (victim.loops().equals(loops)) {
+          if (victim.isUp() && victim.loops().equals(loops)) {
+            long patienceMicros = 1_000 * loops.getFirst().timings().workflow().recordingMillis;
+            if (busy[0] > 0 || world.micros() - beganAt >= patienceMicros) {
+              var what = victim + " ends before its answers are recorded";
+              world.record(new Event.Fault(Event.Fault.Kind.CRASH, what, beganAt, world.micros()));
+            }
             victim.crash();
           }
         };
-    var lanes = victim.lanes();
-    int[] busy = {lanes.size()};
     Runnable laneDone =
         () -> {
           if (--busy[0] == 0) {

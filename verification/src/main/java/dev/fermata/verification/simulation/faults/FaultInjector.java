@@ -191,7 +191,8 @@ public final class FaultInjector {
   private static Event.Fault.@Nullable Kind kindOf(Fault fault) {
     return switch (fault) {
       case OVERLOAD, CLOCK_JUMP, DUPLICATION, ADDITION, DRAIN -> null;
-      case CRASH, POWER_CUT, BLACKOUT, OUTAGE, RESTART, FAILED_SYNC -> Event.Fault.Kind.CRASH;
+      case RESTART -> Event.Fault.Kind.STOP;
+      case CRASH, POWER_CUT, BLACKOUT, OUTAGE, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
       case RELOCATION, TWIN, NEW_CONTAINER, STOPPED_TWIN, ABSENCE -> Event.Fault.Kind.CRASH;
       case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, LEADER_CUT_OFF, STALE_LEADER ->

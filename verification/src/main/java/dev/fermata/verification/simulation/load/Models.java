@@ -92,7 +92,7 @@ public final class Models {
       boolean confirmed = calls.stream().anyMatch(call -> ended.confirmedAt(call).isPresent());
       if (!ref.isEmpty()) {
         var _ = ended.used("once", ref);
-      } else if (confirmed || !(mishandled || ended.wasDisturbed())) {
+      } else if (confirmed || !(mishandled || ended.mayHaveLostACall())) {
         ended.violates(Rule.TRUE_RESULT, "it missed the answer to %s", calls);
       }
     }
