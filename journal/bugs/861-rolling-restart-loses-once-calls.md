@@ -18,6 +18,7 @@ A longer fixed wait was weighed. Any number loses the next slower call, and the 
 
 **What is left.** A node whose homes have no majority gives up 20 s after its last response. So stopping nodes one after the other, with none started again, can still lose the last node's calls. Make the cluster read-only first.
 
-**Test.** `CallsInCleanStopsTest`, on real lanes and replicas in virtual time. The simulation's restart never ran this step of a stop, and now does. Its checker still excuses a lost call near any fault, since a restart that outlasts its fault is killed.
+**Test.** `CallsInCleanStopsTest`, on real lanes and replicas in virtual time. The simulation's restart never ran this step of a stop, and now does. Its checker no longer excuses a call that is lost near a clean stop.
+Even so, 500 seeds miss the planted bug `stop-abandons-calls`, and we did not find out why. So that test is the guard.
 
 **Cost.** A stop takes as long as its slowest once call. One without a timeout, to a service that never responds, holds it until the workflow is cancelled or the node is killed.
