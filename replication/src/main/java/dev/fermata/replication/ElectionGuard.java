@@ -20,6 +20,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,11 @@ final class ElectionGuard {
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
   private final Set<String> grantingNonVoters = new LinkedHashSet<>();
+
+  /** For each peer, how many campaigns had begun when it last answered one. */
+  private final Map<String, Long> heardIn = new HashMap<>();
+
+  private long campaigns;
 
   /** The peers whose last answer to a campaign was not given as a proven replica. */
   private final Set<String> inDoubt = new LinkedHashSet<>();
@@ -124,6 +130,7 @@ final class ElectionGuard {
     campaign = request;
     granted.clear();
     grantingNonVoters.clear();
+    campaigns++;
     unanswered.clear();
     refused = false;
     if (request instanceof VoteRequest
@@ -258,6 +265,7 @@ final class ElectionGuard {
   }
 
   void onVote(String voter, Envelope vote) {
+    heardIn.put(voter, campaigns);
     if (vote.getAnswersRound() > campaignRound) {
       unanswered.remove(voter);
     }
@@ -393,7 +401,7 @@ final class ElectionGuard {
 
   /** The silent voters, if a majority answers, but too few of those are proven. */
   List<String> votersAwaitedForProof() {
-    var heard = engine.voters().stream().filter(voter -> !unanswered.contains(voter)).toList();
+    var heard = engine.voters().stream().filter(voter -> !isSilent(voter)).toList();
     long proven =
         heard.stream()
             .filter(voter -> voter.equals(host.self) ? log.isProven() : !inDoubt.contains(voter))
@@ -403,7 +411,12 @@ final class ElectionGuard {
   }
 
   private List<String> silentVoters() {
-    return engine.voters().stream().filter(unanswered::contains).toList();
+    return engine.voters().stream().filter(this::isSilent).toList();
+  }
+
+  /** Nobody has answered a campaign that has just begun, so the previous one counts too. */
+  private boolean isSilent(String voter) {
+    return unanswered.contains(voter) && heardIn.getOrDefault(voter, -1L) < campaigns - 1;
   }
 
   /** The votes of the election just won, if every voter gave one; otherwise none. */
