@@ -32,6 +32,8 @@ final class OutlierDetector {
   /** An outlier exceeds this many times the usual value, plus the indicator's tolerance. */
   private static final int FACTOR = 3;
 
+  private static final int FEWEST_TO_COMPARE = 3;
+
   /**
    * A bad round adds two points, or four if the value is over twice its limit. A good round removes
    * one. So a single pause has no effect, and the slowest nodes are set aside soonest.
@@ -123,6 +125,9 @@ final class OutlierDetector {
       var node = report.getKey();
       var status = statusOf(node);
       var worst = worstOutlier(report.getValue(), sorted);
+      if (worst == null && isStillSlowToSync(status.verdict, report.getValue(), sorted)) {
+        worst = status.verdict;
+      }
       int points = status.points + pointsFor(worst);
       status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
       boolean healthy = status.points <= POINTS_FOR_A_BAD_ROUND;
@@ -140,6 +145,19 @@ final class OutlierDetector {
       }
     }
     return changed;
+  }
+
+  /** Idle nodes report no syncs, so a disk is then compared with what was usual at its verdict. */
+  private static boolean isStillSlowToSync(
+      @Nullable Slowness verdict, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    if (verdict == null
+        || verdict.getIndicator() != Indicator.SYNC
+        || sorted.getOrDefault(Indicator.SYNC, List.of()).size() >= FEWEST_TO_COMPARE) {
+      return false;
+    }
+    double limit = limit(Indicator.SYNC, verdict.getUsual());
+    return report.stream()
+        .anyMatch(it -> it.getIndicator() == Indicator.SYNC && it.getValue() > limit);
   }
 
   private boolean releaseIfHealthy(String node, NodeStatus status) {
@@ -201,7 +219,7 @@ final class OutlierDetector {
     for (var measurement : report) {
       var indicator = measurement.getIndicator();
       var all = sorted.getOrDefault(indicator, List.of());
-      if (all.size() < 3) {
+      if (all.size() < FEWEST_TO_COMPARE) {
         continue;
       }
       // For a node above the middle, this is the median of the others.

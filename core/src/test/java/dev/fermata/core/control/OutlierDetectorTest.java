@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.port.Timings;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.Slowness.Indicator;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,22 @@ class OutlierDetectorTest {
     next.onProcess("a", 8);
 
     assertThat(next.judged(node).getRelapses()).isZero();
+  }
+
+  @Test
+  void aDiskThatHangsIsNotTakenBackWhileTheOthersAreIdle() {
+    var slow = Slowness.newBuilder().setIndicator(Indicator.SYNC).setValue(900).setUsual(2);
+    var node = NodeInfo.newBuilder().setId("a").setSlow(slow).build();
+    var view = View.newBuilder().addNodes(node).build();
+    var detector = new OutlierDetector(view, Timings.DEFAULT);
+
+    for (int millis : new int[] {60_000, 3}) {
+      var sync = Measurement.newBuilder().setIndicator(Indicator.SYNC).setValue(millis).build();
+      for (int round = 0; round < 100; round++) {
+        var _ = detector.judge(Map.of("a", List.of(sync)), view);
+      }
+      assertThat(detector.judged(node).hasSlow()).isEqualTo(millis > 3);
+    }
   }
 
   @ParameterizedTest
