@@ -16,7 +16,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,8 @@ final class FolderStore implements ObjectStore {
 
   private static final String OWNER = "unix:uid";
 
-  /** A file lock belongs to the process, so its threads take turns first. */
-  private static final Object TURN = new Object();
+  /** A file lock belongs to the process, so its threads take turns at each lock's file first. */
+  private static final Map<Path, Object> TURNS = new ConcurrentHashMap<>();
 
   private interface Access<T> {
     T run() throws IOException;
@@ -89,8 +91,16 @@ final class FolderStore implements ObjectStore {
   @Override
   public boolean compareAndSet(String name, byte[] expected, byte[] content) {
     var file = fileOf(name);
-    synchronized (TURN) {
-      try (var channel = FileChannel.open(root.resolve(HIDDEN + "lock"), CREATE, WRITE);
+    // Each object has its own lock, since all replicas of all nodes may write at the same moment.
+    var lock =
+        unlessMissing(file::toRealPath)
+            .map(real -> real.resolveSibling(HIDDEN + real.getFileName() + ".lock"))
+            .orElse(null);
+    if (lock == null) {
+      return false;
+    }
+    synchronized (TURNS.computeIfAbsent(lock, _ -> new Object())) {
+      try (var channel = FileChannel.open(lock, CREATE, WRITE);
           var _ = channel.lock()) {
         if (!Arrays.equals(get(name), expected)) {
           return false;
