@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -70,11 +71,19 @@ final class Marks {
 
   /**
    * Records which node owns these marks, and deletes obsolete ones: those that the same node left
-   * for another folder, and those of folders whose parent no longer exists.
+   * for another folder, those that another node left for this one, and those of folders whose
+   * parent no longer exists.
    */
   void claim(String identity) throws IOException {
     if (file == null) {
       return;
+    }
+    var owner = readOwner(file);
+    if (owner.size() == 2 && !owner.getFirst().equals(identity)) {
+      // Backwards, since the last slot vouches that no mark of this boot is missing.
+      for (int group = MAX_GROUPS - 1; group >= 0; group--) {
+        set(group, Mark.getDefaultInstance());
+      }
     }
     Files.writeString(
         ownerOf(file), identity + "\n" + dataFolder, CREATE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
@@ -89,14 +98,19 @@ final class Marks {
   }
 
   private static boolean isObsolete(Path marks, String identity) {
+    var owner = readOwner(marks);
+    // The parent is checked, since the folder may be missing only while an old copy replaces it.
+    return owner.size() == 2
+        && (owner.getFirst().equals(identity)
+            || Files.notExists(Path.of(owner.getLast()).resolveSibling(".")));
+  }
+
+  /** The identity and the data folder, or fewer lines if they are not known. */
+  private static List<String> readOwner(Path marks) {
     try {
-      var owner = Files.readAllLines(ownerOf(marks));
-      // The parent is checked, since the folder may be missing only while an old copy replaces it.
-      return owner.size() == 2
-          && (owner.getFirst().equals(identity)
-              || Files.notExists(Path.of(owner.getLast()).resolveSibling(".")));
+      return Files.readAllLines(ownerOf(marks));
     } catch (IOException _) {
-      return false;
+      return List.of();
     }
   }
 

@@ -38,6 +38,16 @@ class MarksTest {
   }
 
   @Test
+  void theyServeOnlyTheNodeThatLeftThem() throws IOException {
+    var marks = Marks.open(folder, data);
+    marks.claim("n1");
+    assertThat(marks.get(0)).isEqualTo(MARK);
+
+    marks.claim("n2");
+    assertThat(Marks.open(folder, data).get(0)).isNull();
+  }
+
+  @Test
   void aFolderThatOthersCanWriteIsNotUsed() throws IOException {
     Files.setAttribute(folder, "unix:mode", 0777);
     expectUnused();
