@@ -53,6 +53,7 @@ public final class Identity {
       List.of(
           new Bounds("twins", 2, 3, 1, 1, 2, 0, 0),
           new Bounds("stops", 2, 2, 0, 1, 2, 1, 0),
+          new Bounds("chain", 2, 2, 0, 1, 1, 2, 0),
           new Bounds("absence", 2, 4, 0, 1, 1, 0, 3),
           new Bounds("all", 1, 2, 1, 1, 1, 1, 1),
           new Bounds("proxies", 2, 2, 0, 1, 2, 1, 0),
@@ -205,6 +206,13 @@ public final class Identity {
   void reboot(State s, int m) {
     s.set(m, STANDING, Math.min(s.get(m, STANDING), UNPROVEN));
     restart(s, m);
+    // A disk with a token of its own keeps those of others, for the start that redeems it.
+    if (s.get(m, TOKEN) == 0) {
+      dropTokens(s, m);
+    }
+  }
+
+  void dropTokens(State s, int m) {
     if (mistake != Mistake.UNPROVEN_HOLDER) {
       for (int node = 0; node < 3; node++) {
         dropToken(s, m, node);
@@ -272,6 +280,7 @@ public final class Identity {
     if (mistake != Mistake.TOKEN_OUTLIVES_INCARNATION) {
       s.set(m, TOKEN, 0);
     }
+    dropTokens(s, m);
     return s.values[NUMBERS] <= bounds.numbers;
   }
 
@@ -309,16 +318,17 @@ public final class Identity {
     if (mistake == Mistake.STORE_AND_PEER) {
       s.values[STORE + NODE[m]] = (short) token;
     }
+    s.set(m, TOKEN, token);
     if (mistake != Mistake.STOP_KEEPS_MARK) {
       reboot(s, m);
     }
-    s.set(m, TOKEN, token);
     reach(s, "stops, leaving a token with", m, holders);
   }
 
   void redeem(int m, int holder) {
     int token = now.get(m, TOKEN);
     if (token != 0 && now.get(m, STANDING) == UNPROVEN && now.get(holder, HELD + NODE[m]) == token
+        && (now.get(holder, STANDING) == PROVEN || mistake == Mistake.UNPROVEN_HOLDER)
         && !isFenced(now, m, holder)) {
       step("shows its token to", m, 1 << holder, s -> {
         s.set(m, GRANTED, 1);
@@ -337,8 +347,8 @@ public final class Identity {
     int token = now.get(m, TOKEN);
     if (now.get(m, STANDING) == PROVEN && now.values[STOPS] < bounds.stops) {
       step("stops, leaving a token in the store", m, 0, s -> {
-        reboot(s, m);
         s.set(m, TOKEN, s.values[STORE + NODE[m]] = ++s.values[STOPS]);
+        reboot(s, m);
       });
     } else if (token != 0 && now.get(m, STANDING) == UNPROVEN && now.values[STORE + NODE[m]] == token) {
       step("spends its token in the store", m, 0, s -> {

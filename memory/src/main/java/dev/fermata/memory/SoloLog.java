@@ -113,7 +113,7 @@ final class SoloLog<C, R> implements Log<C, R> {
   @Override
   public Report report() {
     return new Report(
-        term, leader(), List.of(node), List.of(), true, appliedIndex, "", "", Map.of());
+        term, leader(), List.of(node), List.of(), true, true, appliedIndex, "", "", Map.of());
   }
 
   @Override

@@ -143,14 +143,14 @@ final class Admissions {
 
   /**
    * The members that must answer, besides the witnesses. A learner waits for all who stay, so that
-   * no voter that is still wanted sleeps through a move.
+   * a restart makes no voter miss a move. One that is long gone must not prevent a rebuild.
    */
   private Stream<String> membersToHear(FollowerProgress newcomer, long round) {
     var members =
         Stream.concat(engine.voters().stream(), engine.members().getLearnersList().stream());
     boolean votes = engine.voters().contains(newcomer.name);
     if (guard.admitsByMajority()) {
-      return votes ? Stream.empty() : members.filter(leadership.membershipChanger::isWanted);
+      return votes ? Stream.empty() : members.filter(leadership.membershipChanger::isExpected);
     }
     var byProxy = leadership.byVoter(0, f -> f.proxyRound);
     return votes ? members.filter(member -> byProxy.applyAsLong(member) <= round) : members;

@@ -8,18 +8,21 @@ import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One replica's clean stop. It leaves its {@linkplain StopTokens token} in the store if there is
- * one. Otherwise it leaves one with a peer, but only if another voter is missing: while all others
- * count they can admit it, and its mark serves it better.
+ * one. Otherwise it leaves one with a peer, but only if too few are left to admit it. Where they
+ * can, its mark serves it better, since a token ties it to one holder.
  */
 final class CleanStop {
   private static final Logger LOG = LoggerFactory.getLogger(CleanStop.class);
@@ -42,11 +45,16 @@ final class CleanStop {
   private final DurableLog log;
   private final Engine engine;
   private final Runnable done;
-  private final long token;
 
   /** Each member's first answer to the probe. A deposit is stamped as an answer to that. */
   private final Map<String, Envelope> answers = new LinkedHashMap<>();
 
+  /** The members whose disks have taken a write since the probe. */
+  private final Set<String> tested = new HashSet<>();
+
+  private long token;
+  private boolean storing;
+  private String storeTrouble = "it has not answered";
   private Phase phase = Phase.STORING;
   private long since;
   private boolean stored;
@@ -64,13 +72,10 @@ final class CleanStop {
   }
 
   void begin() {
-    TokenStore store = host.tokenStore();
     if (!engine.isVoter() || engine.isLoneVoter() || !log.isProven()) {
       end();
-    } else if (store == null) {
-      enter(Phase.PROBING);
     } else {
-      store.deposit(guard.group, token, this::onStored, this::goOnWithoutStore);
+      advance();
     }
   }
 
@@ -79,11 +84,7 @@ final class CleanStop {
     long millis = host.now() - since;
     boolean late = millis >= 2 * host.timings.raft().leaderTimeoutMillis;
     switch (phase) {
-      case STORING -> {
-        if (millis >= host.timings.raft().tokenStoreMillis) {
-          goOnWithoutStore("it has not answered");
-        }
-      }
+      case STORING -> store(millis >= host.timings.raft().tokenStoreMillis);
       case PROBING ->
           probe(late || (millis >= host.timings.raft().leaderTimeoutMillis && !awaitsThirdVoter()));
       case DEPOSITING, APPOINTING -> {
@@ -100,10 +101,16 @@ final class CleanStop {
 
   void onAnswer(String from, Envelope answer) {
     Kind kind = answer.getTokenStep().getKind();
-    if (phase == Phase.PROBING && (kind == Kind.CAN_HOLD || kind == Kind.CANNOT_HOLD)) {
+    if (phase == Phase.PROBING
+        && (kind == Kind.CAN_HOLD || kind == Kind.CANNOT_HOLD || kind == Kind.DISK_WORKS)) {
       answers.putIfAbsent(from, answer);
+      if (kind == Kind.DISK_WORKS) {
+        tested.add(from);
+      }
       // After a change of members, the rest of the timeout lets the other voter hear of its commit.
-      if (answers.keySet().containsAll(peers()) && !awaitsThirdVoter() && !restoresVoter) {
+      if (peers().stream().allMatch(this::hasFullyAnswered)
+          && !awaitsThirdVoter()
+          && !restoresVoter) {
         chooseKeeper();
       }
     } else if (phase == Phase.DEPOSITING && kind == Kind.DEPOSITED) {
@@ -113,20 +120,33 @@ final class CleanStop {
     }
   }
 
+  /** Tries one token at a time, and each only once, since a failed write may still arrive. */
+  private void store(boolean timeIsOver) {
+    TokenStore store = host.tokenStore();
+    if (store == null) {
+      enter(Phase.PROBING);
+    } else if (timeIsOver) {
+      LOG.warn("Group {}: cannot leave a token in the store: {}", guard.group, storeTrouble);
+      enter(Phase.PROBING);
+    } else if (!storing) {
+      storing = true;
+      token = host.uniqueNumber();
+      store.deposit(guard.group, token, this::onStored, this::onNotStored);
+    }
+  }
+
   private void onStored(boolean taken) {
     if (!taken) {
-      goOnWithoutStore("another machine of this node wrote there at the same time");
+      onNotStored("another machine of this node wrote there at the same time");
     } else if (phase == Phase.STORING) {
       stored = true;
       enter(Phase.PROBING);
     }
   }
 
-  private void goOnWithoutStore(String why) {
-    if (phase == Phase.STORING) {
-      LOG.warn("Group {}: cannot leave a token in the store: {}", guard.group, why);
-      enter(Phase.PROBING);
-    }
+  private void onNotStored(String why) {
+    storing = false;
+    storeTrouble = why;
   }
 
   private void probe(boolean timeIsOver) {
@@ -155,7 +175,7 @@ final class CleanStop {
     Optional<String> holder = holder();
     if (stored) {
       leaveToken();
-    } else if (holder.isEmpty() || missing().isEmpty()) {
+    } else if (holder.isEmpty() || othersCanAdmit()) {
       end();
     } else {
       keeper = holder.get();
@@ -172,20 +192,39 @@ final class CleanStop {
         .toList();
   }
 
-  /** The peers that are silent, unproven, or stopping too. */
-  private List<String> missing() {
-    return peers().stream().filter(peer -> !canHold(peer)).toList();
+  private boolean othersCanAdmit() {
+    var present = new HashSet<>(peers());
+    missing().forEach(present::remove);
+    return guard.admitsByMajority()
+        ? present.size() >= engine.majority() && guard.quorums.areWitnesses(present)
+        : missing().isEmpty();
   }
 
-  /** The leader if it can hold the token, or else the first voter that can. */
+  /** The peers that are silent, unproven, stopping too, or whose disks hang. */
+  private List<String> missing() {
+    return peers().stream().filter(peer -> !canHold(peer) || !tested.contains(peer)).toList();
+  }
+
+  /**
+   * The leader if it can hold the token, or else the first voter that can. A slow disk comes last.
+   */
   private Optional<String> holder() {
     return Stream.concat(Stream.ofNullable(engine.leader()), answers.keySet().stream())
         .filter(peer -> canHold(peer) && engine.voters().contains(peer))
+        .sorted(Comparator.comparing(peer -> !tested.contains(peer)))
         .findFirst();
   }
 
   private boolean canHold(String peer) {
-    return answerOf(peer).getTokenStep().getKind() == Kind.CAN_HOLD;
+    return answers.containsKey(peer) && !refuses(peer);
+  }
+
+  private boolean refuses(String peer) {
+    return answerOf(peer).getTokenStep().getKind() == Kind.CANNOT_HOLD;
+  }
+
+  private boolean hasFullyAnswered(String peer) {
+    return refuses(peer) || tested.contains(peer);
   }
 
   private Envelope answerOf(String peer) {

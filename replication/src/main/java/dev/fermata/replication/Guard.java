@@ -171,6 +171,9 @@ final class Guard implements Engine.Listener {
       return;
     }
     stopTokens.held.onHeardFrom(from, envelope.getStart());
+    if (envelope.getTestsDisk()) {
+      log.testDisk();
+    }
     if (envelope.hasAdmit()) {
       incarnations.onAdmit(envelope.getAdmit());
     }
@@ -233,6 +236,11 @@ final class Guard implements Engine.Listener {
     }
   }
 
+  /** A replica that is being filled may be a voter in the old part of the log that it has. */
+  boolean knowsItVotes() {
+    return log.standing() != Standing.LOST && engine.isVoter() && !toldNonVoter;
+  }
+
   boolean isHeldAsLoneVoter() {
     return engine.isLoneVoter()
         && log.standing() == Standing.UNPROVEN
@@ -277,7 +285,10 @@ final class Guard implements Engine.Listener {
     }
     if (handling.hasPing()) {
       answer.setStanding(log.durableStanding()).setPong(Signal.getDefaultInstance());
-      envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
+      // A disk that hangs stores no fence, so the leader must see a silent member, and drop it.
+      if (!log.isStalled()) {
+        envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
+      }
       return;
     }
     hasCaughtUp |= success.getLastLogIndex() >= handling.getAppend().getCommit();

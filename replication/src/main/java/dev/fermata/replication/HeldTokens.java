@@ -55,12 +55,10 @@ final class HeldTokens {
 
   /**
    * Whether this replica, as a candidate or a leader, counts its own or a peer's proxy. It does not
-   * where an admission needs more than witnesses: its lead would only prevent a unanimous vote.
+   * while the members change: its lead could admit nobody, and would prevent a unanimous vote.
    */
   boolean counts(Proxy proxy) {
-    return isCurrent(proxy)
-        && guard.engine.areMembersCommitted()
-        && (guard.admitsByMajority() || guard.engine.members().getLearnersCount() == 0);
+    return isCurrent(proxy) && guard.engine.areMembersCommitted();
   }
 
   private boolean isCurrent(Proxy proxy) {
@@ -80,6 +78,10 @@ final class HeldTokens {
 
   void onProbe(String from, Envelope probe, boolean canHold) {
     guard.envelopes.sendNow(from, answer(probe, canHold ? Kind.CAN_HOLD : Kind.CANNOT_HOLD), false);
+    if (canHold) {
+      log.testDisk();
+      guard.envelopes.sendWhenDurable(from, answer(probe, Kind.DISK_WORKS));
+    }
   }
 
   /** Ignores a late or repeated deposit, which could restore a spent token. */
@@ -108,7 +110,13 @@ final class HeldTokens {
 
   void onRedeem(String from, Envelope request) {
     var redemption = new Redemption(request.getStart(), request.getTokenStep().getValue());
-    if (!log.isProven() || request.getStanding() != Standing.UNPROVEN) {
+    if (request.getStanding() != Standing.UNPROVEN) {
+      return;
+    }
+    if (!log.isProven()) {
+      boolean later = tokenNamedIn(from, request) != null && guard.stopTokens.mayBeRedeemed();
+      guard.envelopes.sendNow(
+          from, answer(request, later ? Kind.HOLDER_WAITS : Kind.NOT_HELD), false);
       return;
     }
     if (tokenNamedIn(from, request) != null || request.getTokenStep().getTrusted()) {
@@ -124,6 +132,8 @@ final class HeldTokens {
         answer.setFences(log.fences());
       }
       guard.envelopes.sendWhenDurable(from, answer);
+    } else {
+      guard.envelopes.sendNow(from, answer(request, Kind.NOT_HELD), false);
     }
   }
 

@@ -120,6 +120,12 @@ final class Leadership {
     send(follower, envelopeFor(follower).setPing(Signal.getDefaultInstance()), false);
   }
 
+  /** Has a follower write to its disk, so that it falls silent if that hangs. */
+  void testDiskOf(FollowerProgress follower) {
+    var ping = envelopeFor(follower).setPing(Signal.getDefaultInstance());
+    send(follower, ping.setTestsDisk(true), false);
+  }
+
   void pingIfQuiet(FollowerProgress follower) {
     long now = host.now();
     if ((now - follower.answeredAt >= host.timings.raft().pingAfterMillis
@@ -144,8 +150,7 @@ final class Leadership {
         guard.quorums.reachedByWitnesses(byVoter(Long.MAX_VALUE, f -> f.countedAt))
                 < host.now() - host.timings.raft().leaderTimeoutMillis
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
-    if (lostQuorum
-        || (log.stalledMillis() > host.timings.raft().diskStallMillis && !engine.isLoneVoter())) {
+    if (lostQuorum || (log.isStalled() && !engine.isLoneVoter())) {
       endTerm();
     }
   }

@@ -176,6 +176,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
         List.copyOf(applied.getMembers().getVotersList()),
         List.copyOf(applied.getMembers().getLearnersList()),
         false,
+        false,
         applied.getIndex(),
         retired ? "it has retired" : "reading its log",
         "",

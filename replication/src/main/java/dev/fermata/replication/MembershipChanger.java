@@ -15,6 +15,7 @@ import dev.fermata.replication.store.DurableLog;
 import io.microraft.MembershipChangeMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +77,9 @@ final class MembershipChanger {
     if (host.settings.trustDiskAfterMillis() == 0) {
       absent = voter;
     }
+    if (engine.isMember(voter) && !voter.equals(host.self) && !isGone(voter)) {
+      leadership.testDiskOf(leadership.follower(voter));
+    }
   }
 
   /**
@@ -97,9 +101,10 @@ final class MembershipChanger {
     }
   }
 
-  /** Whether a member is to stay, as far as this leader has been told. */
-  boolean isWanted(String member) {
-    return target.isEmpty() || target.contains(member);
+  /** Whether a member is to stay, as far as this leader has been told, and is not long gone. */
+  boolean isExpected(String member) {
+    return member.equals(host.self)
+        || ((target.isEmpty() || target.contains(member)) && !isLongGone(member));
   }
 
   boolean isIdle() {
@@ -184,13 +189,12 @@ final class MembershipChanger {
   private boolean changeSurvivors() {
     if (hasAbsenteeReturned()) {
       LOG.info("Group {}: a voter has returned, so any majority is a quorum again", guard.group);
-      appendSurvivors(List.of());
+      appendSurvivors(Survivors.newBuilder().setId(host.uniqueNumber()));
       return true;
     }
     if (guard.quorums.isNamingJudged()) {
       // Named anew, the same three leave both verdicts open for the next failure.
-      appendSurvivors(guard.quorums.survivors().getVotersList());
-      return true;
+      return nameSurvivors(guard.quorums.survivors().getVotersList());
     }
     if (absent == null
         || host.tokenStore() == null
@@ -201,7 +205,10 @@ final class MembershipChanger {
     List<String> gone =
         engine.voters().stream().filter(it -> !it.equals(host.self) && isLongGone(it)).toList();
     var left = engine.voters().stream().filter(voter -> !gone.contains(voter)).toList();
-    if (gone.size() != 2 || !gone.contains(absent) || !haveJustAnswered(left.stream())) {
+    if (gone.size() != 2
+        || !gone.contains(absent)
+        || !haveJustAnswered(left.stream())
+        || !nameSurvivors(left)) {
       return false;
     }
     LOG.warn(
@@ -211,7 +218,6 @@ final class MembershipChanger {
         gone,
         left);
     host.count(ReplicaEvent.SURVIVORS_NAMED);
-    appendSurvivors(left);
     return true;
   }
 
@@ -229,11 +235,17 @@ final class MembershipChanger {
     return follower.proven && follower.isUp(host);
   }
 
-  private void appendSurvivors(List<String> voters) {
+  private boolean nameSurvivors(List<String> voters) {
+    OptionalLong id = guard.quorums.verdicts.takeNamingId();
+    var naming = Survivors.newBuilder().addAllVoters(voters).setRegistered(true);
+    id.ifPresent(it -> appendSurvivors(naming.setId(it)));
+    return id.isPresent();
+  }
+
+  private void appendSurvivors(Survivors.Builder naming) {
     absent = null;
     checkExpiresAt = 0;
-    var survivors = Survivors.newBuilder().setIndex(guard.log.last() + 1).addAllVoters(voters);
-    engine.append(Entry.newBuilder().setSurvivors(survivors.setId(host.uniqueNumber())));
+    engine.append(Entry.newBuilder().setSurvivors(naming.setIndex(guard.log.last() + 1)));
   }
 
   private Optional<Step> restoreVoter() {

@@ -35,8 +35,9 @@ final class Quorums {
   private static final Survivors NONE = Survivors.getDefaultInstance();
   private static final Rules PLAIN = new Rules(NONE, NONE, true);
 
+  final Verdicts verdicts;
+
   private final Guard guard;
-  private final Verdicts verdicts;
 
   Quorums(Guard guard) {
     this.guard = guard;

@@ -344,6 +344,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         List.copyOf(members.getVotersList()),
         List.copyOf(members.getLearnersList()),
         log.durableStanding() == Standing.PROVEN,
+        guard.knowsItVotes(),
         state.committed().index(),
         waitingFor(),
         repair.description(),

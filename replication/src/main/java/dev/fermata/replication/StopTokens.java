@@ -39,7 +39,7 @@ final class StopTokens {
   private @Nullable CleanStop stop;
   private long sentAt;
   private long asksStoreAt;
-  private boolean storeRefused;
+  private @Nullable Kind holdersRefusal;
   private String storeTrouble = "";
 
   StopTokens(Guard guard) {
@@ -62,6 +62,17 @@ final class StopTokens {
   /** Why the store has not confirmed this replica's token, or an empty string. */
   String storeTrouble() {
     return host.tokenStore() == null ? "this node has no --token-store" : storeTrouble;
+  }
+
+  /** Whether this replica has a token that is not known to be void. */
+  boolean mayBeRedeemed() {
+    StopToken own = log.ownToken();
+    return own != null && own.getValue() != 0 && holdersRefusal != Kind.NOT_HELD;
+  }
+
+  /** Whether the token's holder has said that it must first redeem its own. */
+  boolean holderWaits() {
+    return holdersRefusal == Kind.HOLDER_WAITS;
   }
 
   void tick() {
@@ -90,8 +101,14 @@ final class StopTokens {
       case APPOINT -> held.onAppoint(from, envelope);
       case REDEEM -> held.onRedeem(from, envelope);
       case RESTORE_VOTER -> guard.restoreThirdVoter();
-      case CAN_HOLD, CANNOT_HOLD, DEPOSITED, APPOINTED -> onAnswerToStop(from, envelope);
+      case CAN_HOLD, CANNOT_HOLD, DISK_WORKS, DEPOSITED, APPOINTED ->
+          onAnswerToStop(from, envelope);
       case REDEEMED -> onRedeemed(from, envelope);
+      case NOT_HELD, HOLDER_WAITS -> {
+        if (answersOwnRedemption(from, envelope)) {
+          holdersRefusal = envelope.getTokenStep().getKind();
+        }
+      }
       case UNRECOGNIZED -> {}
     }
   }
@@ -103,12 +120,16 @@ final class StopTokens {
     }
   }
 
-  private void onRedeemed(String holder, Envelope answer) {
+  private boolean answersOwnRedemption(String holder, Envelope answer) {
     StopToken own = log.ownToken();
-    if (answer.getAnswersStart() != guard.envelopes.start
-        || own == null
-        || !own.getNode().equals(holder)
-        || own.getValue() != answer.getTokenStep().getValue()) {
+    return answer.getAnswersStart() == guard.envelopes.start
+        && own != null
+        && own.getNode().equals(holder)
+        && own.getValue() == answer.getTokenStep().getValue();
+  }
+
+  private void onRedeemed(String holder, Envelope answer) {
+    if (!answersOwnRedemption(holder, answer)) {
       return;
     }
     // As a proxy, the holder may have voted in any term up to its own.
@@ -125,7 +146,7 @@ final class StopTokens {
 
   private void askStore(StopToken own) {
     TokenStore store = host.tokenStore();
-    if (store == null || host.now() < asksStoreAt || (storeRefused && !isTrusted())) {
+    if (store == null || host.now() < asksStoreAt) {
       return;
     }
     asksStoreAt = Long.MAX_VALUE;
@@ -141,8 +162,8 @@ final class StopTokens {
 
   private void onStoreAnswer(StopToken own, boolean confirmed) {
     asksStoreAt = host.now();
-    storeRefused = !confirmed;
     if (!confirmed) {
+      // It is asked again, since a folder that is not mounted yet looks like an empty store.
       noteStoreTrouble("it does not have that token");
     } else if (own.equals(log.ownToken())) {
       prove("the token store");
@@ -164,7 +185,11 @@ final class StopTokens {
             : "confirms that this is the disk that stopped";
     LOG.info("Group {}: {} {}", guard.group, keeper, what);
     host.count(ReplicaEvent.TOKEN_REDEEMED);
-    log.prove();
+    if (isTrusted()) {
+      log.prove();
+    } else {
+      log.proveByToken();
+    }
   }
 
   static StopToken token(String node, long value) {

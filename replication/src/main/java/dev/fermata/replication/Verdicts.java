@@ -5,6 +5,7 @@ import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.host.TokenStore.Verdict;
 import dev.fermata.replication.schema.Survivors;
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,8 @@ final class Verdicts {
   private final SequencedMap<Long, Verdict> known = new LinkedHashMap<>();
   private boolean asking;
   private boolean warned;
+  private OptionalLong registered = OptionalLong.empty();
+  private long registersAt;
 
   Verdicts(Host host, int group) {
     this.host = host;
@@ -32,6 +35,26 @@ final class Verdicts {
     return known.get(naming.getId());
   }
 
+  /** An id for a new naming, if the store has one registered. Otherwise it is asked for that. */
+  OptionalLong takeNamingId() {
+    OptionalLong taken = registered;
+    registered = OptionalLong.empty();
+    TokenStore store = host.tokenStore();
+    if (taken.isEmpty() && store != null && host.now() >= registersAt) {
+      long id = host.uniqueNumber();
+      registersAt = Long.MAX_VALUE;
+      store.register(
+          group,
+          id,
+          () -> {
+            registered = OptionalLong.of(id);
+            registersAt = 0;
+          },
+          _ -> registersAt = host.now() + host.timings.raft().leaderTimeoutMillis);
+    }
+    return taken;
+  }
+
   /** Asks for a verdict, which is the wanted one unless another replica has asked before. */
   void seek(Survivors naming, Verdict wanted) {
     TokenStore store = host.tokenStore();
@@ -39,7 +62,7 @@ final class Verdicts {
       return;
     }
     asking = true;
-    store.decide(group, naming.getId(), wanted, verdict -> learn(naming, verdict), this::onFailure);
+    store.decide(group, naming, wanted, verdict -> learn(naming, verdict), this::onFailure);
   }
 
   private void learn(Survivors naming, Verdict verdict) {

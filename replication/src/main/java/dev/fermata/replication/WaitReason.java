@@ -16,6 +16,9 @@ final class WaitReason {
   static String reason(Guard guard, String damage) {
     Engine engine = guard.engine;
     String leader = engine.leader();
+    if (guard.log.isStalled()) {
+      return "its disk does not finish a write, so it counts as down";
+    }
     if (guard.log.isProven()) {
       if (leader == null) {
         return election(guard);
@@ -29,21 +32,19 @@ final class WaitReason {
     if (token != null && guard.owner.trust().awaitsKeeper()) {
       return keeperOfTrustedDisk(token.getNode());
     }
-    if (token != null && token.getNode().equals(StopTokens.STORE)) {
-      String trouble = guard.stopTokens.storeTrouble();
-      return "it stopped cleanly; waiting for the token store%s, or for all the other replicas"
-          .formatted(trouble.isEmpty() ? "" : " (" + trouble + ")");
+    if (token != null && guard.stopTokens.mayBeRedeemed()) {
+      return keeper(guard, token.getNode())
+          + (guard.admitsByMajority()
+              ? ", or for a proven majority of the other replicas, or all of them"
+              : ", or for all the other replicas");
     }
-    if (token != null) {
-      return "it stopped while a voter was down; waiting for %s, which holds its token, or for all"
-              .formatted(token.getNode())
-          + " the other replicas";
-    }
-    String doubt = doubt(guard.log.standing(), damage);
+    String doubt =
+        token == null
+            ? doubt(guard.log.standing(), damage)
+            : "the token that it left at its stop is no longer valid, so its disk may be an old copy";
     if (leader != null) {
-      boolean byMajority = guard.admitsByMajority() && engine.isVoter();
       return "%s; catching up with %s, which must also hear from %s"
-          .formatted(doubt, leader, byMajority ? "a proven majority" : "every other member");
+          .formatted(doubt, leader, neededForAdmission(guard));
     }
     if (guard.isHeldAsLoneVoter()) {
       return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"
@@ -54,6 +55,25 @@ final class WaitReason {
           + ", and there is no other replica; restore its data folder, or run 'fermata unsafe-trust-disk' to go on with what it has";
     }
     return doubt + "; " + election(guard);
+  }
+
+  private static String keeper(Guard guard, String keeper) {
+    if (keeper.equals(StopTokens.STORE)) {
+      String trouble = guard.stopTokens.storeTrouble();
+      return "it stopped cleanly; waiting for the token store"
+          + (trouble.isEmpty() ? "" : " (" + trouble + ")");
+    }
+    return "it stopped while a voter was down; waiting for %s, which holds its token%s"
+        .formatted(keeper, guard.stopTokens.holderWaits() ? " and must first redeem its own" : "");
+  }
+
+  private static String neededForAdmission(Guard guard) {
+    if (!guard.admitsByMajority()) {
+      return "every other member";
+    }
+    return guard.engine.isVoter()
+        ? "a proven majority"
+        : "a proven majority, and every member that stays and is not long gone";
   }
 
   private static String keeperOfTrustedDisk(String keeper) {
@@ -69,7 +89,7 @@ final class WaitReason {
     }
     return standing == Standing.LOST
         ? "its disk has lost data"
-        : "its machine has restarted, so its disk may be an old copy";
+        : "its machine has restarted or changed, so its disk may be an old copy";
   }
 
   private static String election(Guard guard) {

@@ -26,7 +26,7 @@ final class MembershipFaults extends World {
   private final Map<Server, List<Image>> images = new HashMap<>();
   private List<String> wanted = initialMembers;
   private Log.Report latest =
-      new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
+      new Log.Report(0, null, initialMembers, List.of(), true, true, 0, "", "", Map.of());
 
   /** How many more changes of members pass before some servers are cut off. */
   private int changesUntilCutOff = -1;

@@ -133,7 +133,8 @@ class RebootTest {
     s.a.restart(MemoryDisk::cutPower);
     s.b.start(false);
     assertThat(s.writeOn("AB")).isFalse();
-    assertThat(s.b.report().waitingFor()).contains("waiting for A, which holds its token");
+    assertThat(s.b.report().waitingFor())
+        .contains("token that it left at its stop is no longer valid", "no vote yet from C");
 
     s.c.start(false);
     s.expectWhole("ABC");

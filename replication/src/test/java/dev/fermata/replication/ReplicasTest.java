@@ -250,14 +250,19 @@ class ReplicasTest {
   }
 
   @Test
-  void aSilentVoterIsKeptWhileAnotherBarsTheNewcomerAnyway() {
+  void aSilentVoterIsKeptUntilTheNewcomerVotes() {
     s = new Script(5, Settings.TINY);
     s.d.stop(MemoryDisk::crash);
     s.e.stop(MemoryDisk::crash);
     s.f.open(false);
     s.keepMovingTo("ABCDF");
+    s.links = (from, _, sent) -> from != s.f || !sent.hasAccepted();
     s.runFor(15_000);
     assertThat(s.a.report().voters()).contains("E");
+
+    s.connectAll();
+    assertThat(s.runUntil(() -> !s.a.report().voters().contains("E"), 15_000)).isTrue();
+    assertThat(s.a.report().voters()).containsExactlyInAnyOrder("A", "B", "C", "D", "F");
   }
 
   @Test

@@ -248,7 +248,7 @@ class RulesTest {
 
   /** A holds B's token, and sleeps while B is admitted and commits with C and D. C is wiped. */
   private static void holderMissesAReturn(Script s) {
-    s.connect("ABCD");
+    s.connect("ABC");
     s.stopCleanly(s.b);
     s.connect("BCDE");
     s.b.start(false);

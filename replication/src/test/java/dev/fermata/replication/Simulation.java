@@ -48,7 +48,7 @@ final class Simulation extends World {
   private List<String> wanted = initialMembers;
   private List<String> lastArrived = initialMembers;
   private Log.Report latest =
-      new Log.Report(0, null, initialMembers, List.of(), true, 0, "", "", Map.of());
+      new Log.Report(0, null, initialMembers, List.of(), true, true, 0, "", "", Map.of());
   private boolean healed;
 
   /** Machines that a node has left, switched on and with their marks. */

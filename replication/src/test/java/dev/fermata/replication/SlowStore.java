@@ -17,11 +17,23 @@ final class SlowStore implements ObjectStore {
   boolean losesAnswers;
   int maxDelayMillis = 20;
 
+  /** While it is not, its users reach the bare mount point, which is a store of its own. */
+  boolean mounted = true;
+
+  private SlowStore mountPoint;
+
   private final World world;
   private final Map<String, byte[]> objects = new HashMap<>();
 
   SlowStore(World world) {
     this.world = world;
+  }
+
+  private SlowStore mountPoint() {
+    if (mountPoint == null) {
+      mountPoint = new SlowStore(world);
+    }
+    return mountPoint;
   }
 
   ObjectStores on(Loop loop) {
@@ -30,16 +42,21 @@ final class SlowStore implements ObjectStore {
       public <T> void use(
           String url, Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
         world.scheduler.after(
-            1 + world.random.nextInt(maxDelayMillis),
-            () -> {
-              T result = reachable ? work.apply(SlowStore.this) : null;
-              loop.soon(
-                  reachable && !losesAnswers
-                      ? () -> then.accept(result)
-                      : () -> failed.accept("timed out"));
-            });
+            1 + world.random.nextInt(maxDelayMillis), () -> loop.soon(attempt(work, then, failed)));
       }
     };
+  }
+
+  private <T> Runnable attempt(
+      Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
+    try {
+      T result = reachable ? work.apply(mounted ? this : mountPoint()) : null;
+      return reachable && !losesAnswers
+          ? () -> then.accept(result)
+          : () -> failed.accept("timed out");
+    } catch (Unavailable e) {
+      return () -> failed.accept(e.getMessage());
+    }
   }
 
   @Override

@@ -85,6 +85,21 @@ class SurvivorsTest {
     assertThat(s.writeOn("CDE")).isTrue();
   }
 
+  /** A and C have the naming upheld, and replace B, whose old machine then meets D and E. */
+  @Test
+  void aStoreThatIsNotMountedGivesNoSecondVerdict() {
+    MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
+    assertThat(s.writeOn("ABC")).isTrue();
+
+    s.store.mounted = false;
+    s.connect("BDE");
+    s.runFor(10);
+    s.b.moveTo(old);
+    s.d.start(false);
+    s.e.start(false);
+    assertThat(s.writeOn("BDE")).isFalse();
+  }
+
   @Test
   void anyMajorityServesAgainOnceAnAbsenteeHasReturned() {
     s.store.reachable = false;

@@ -422,11 +422,13 @@ public final class Admin {
   }
 
   /**
-   * Whether a replica makes the node unready: it cannot serve, and its group is not being moved.
+   * Whether a replica makes the node unready: it cannot serve, and its group counts on it. One that
+   * a move is still filling does not, so the next node may be stopped meanwhile.
    */
   private boolean blocksReadiness(ReplicaReport report) {
+    var joining = jobs.router.view().getGroups(report.getGroup()).getJoiningList();
     return !report.getWaitingFor().isEmpty()
-        && !jobs.router.view().getGroups(report.getGroup()).getMoving();
+        && (report.getVotes() || !joining.contains(jobs.nodeState.self().getNode()));
   }
 
   private static String describe(ReplicaReport report) {

@@ -350,7 +350,7 @@ public final class LocalReplicas {
         localReplica.log().trustDisk();
       }
       var state = localReplica.log().report();
-      report.setTerm(state.term()).setWaitingFor(state.waitingFor());
+      report.setTerm(state.term()).setWaitingFor(state.waitingFor()).setVotes(state.votes());
       report.setAppliedIndex(state.appliedIndex()).setDamage(state.damage());
       report.setLeading(localReplica.reconciler().isLeading());
       report.setKeepsLead(localReplica.reconciler().keepsLead());

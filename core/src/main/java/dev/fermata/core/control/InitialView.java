@@ -38,7 +38,10 @@ public final class InitialView {
 
     var initial = draft.build().toBuilder();
     for (var group : initial.getGroupsBuilderList()) {
-      group.addAllInitialMembers(List.copyOf(group.getWantedList())).setMoving(false);
+      group
+          .addAllInitialMembers(List.copyOf(group.getWantedList()))
+          .setMoving(false)
+          .clearJoining();
     }
     return initial.build();
   }

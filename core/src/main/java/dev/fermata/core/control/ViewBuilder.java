@@ -435,7 +435,8 @@ final class ViewBuilder {
    */
   void want(int group, List<String> voters) {
     var replicas = new LinkedHashSet<>(group(group).getReplicasList());
-    replicas.addAll(voters);
+    var joining = voters.stream().filter(voter -> !replicas.contains(voter)).toList();
+    replicas.addAll(joining);
     next.setGroups(
         group,
         group(group).toBuilder()
@@ -443,6 +444,7 @@ final class ViewBuilder {
             .addAllWanted(voters)
             .clearReplicas()
             .addAllReplicas(replicas)
+            .addAllJoining(joining)
             .setMoving(true)
             .setSince(version));
   }
@@ -462,6 +464,7 @@ final class ViewBuilder {
           arrived
               .clearReplicas()
               .addAllReplicas(group.getWantedList())
+              .clearJoining()
               .setMoving(false)
               .setArrivalIndex(moved.getArrivalIndex())
               .setSince(version));

@@ -23,6 +23,7 @@ public interface Log<C, R> {
    * @param leader null if it knows of none
    * @param voters the committed voting members
    * @param learners members that are still catching up
+   * @param votes whether this replica knows that it is a voter
    * @param appliedIndex how far it knows the log to be committed; a follower's state may trail that
    * @param waitingFor why this replica cannot serve yet, in words for an operator; empty if it can
    * @param damage what is wrong with its state on disk, until that is repaired; empty if nothing
@@ -35,6 +36,7 @@ public interface Log<C, R> {
       List<String> voters,
       List<String> learners,
       boolean proven,
+      boolean votes,
       long appliedIndex,
       String waitingFor,
       String damage,

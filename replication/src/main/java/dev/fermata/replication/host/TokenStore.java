@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
+import dev.fermata.replication.schema.Survivors;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -63,13 +64,31 @@ public final class TokenStore {
         failed);
   }
 
+  /**
+   * Makes this the only store that can judge a naming. A node whose volume is not mounted sees an
+   * empty store of its own, where it could otherwise get a second verdict.
+   */
+  public void register(int group, long naming, Runnable then, Consumer<String> failed) {
+    String name = registrationOf(group, naming);
+    stores.use(url, store -> store.create(name, "open\n".getBytes(UTF_8)), _ -> then.run(), failed);
+  }
+
   /** Records a verdict on a naming unless it has one, and calls back with the one that it has. */
   public void decide(
-      int group, long naming, Verdict wanted, Consumer<Verdict> then, Consumer<String> failed) {
-    String name = folderOf(group) + "survivors-" + naming;
+      int group,
+      Survivors naming,
+      Verdict wanted,
+      Consumer<Verdict> then,
+      Consumer<String> failed) {
+    String name = folderOf(group) + "survivors-" + naming.getId();
+    String registration = registrationOf(group, naming.getId());
     stores.use(
         url,
         store -> {
+          if (naming.getRegistered() && store.get(registration) == null) {
+            throw new ObjectStore.Unavailable(
+                "it is not the store that the group's leader had, or is not mounted", null);
+          }
           byte[] content = wanted.name().getBytes(UTF_8);
           store.create(name, content);
           requireRefusal(store, name, content);
@@ -96,6 +115,10 @@ public final class TokenStore {
 
   private static byte[] left(long token) {
     return ("token " + token + " is valid\n").getBytes(UTF_8);
+  }
+
+  private String registrationOf(int group, long naming) {
+    return folderOf(group) + "naming-" + naming;
   }
 
   private String nameOf(int group) {

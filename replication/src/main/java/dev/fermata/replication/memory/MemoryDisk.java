@@ -84,6 +84,7 @@ public final class MemoryDisk {
   private final Map<Generation, Disk.Damage> damageFound = new HashMap<>();
   private final Set<Generation> restored = new HashSet<>();
   private final Set<Integer> logLosses = new HashSet<>();
+  private final List<Runnable> afterHang = new ArrayList<>();
 
   /** The old values from the most recent write that overwrote log entries. */
   private List<Change> replacedEntries = List.of();
@@ -99,6 +100,7 @@ public final class MemoryDisk {
   private long logWrites;
   private long syncMillis = 1;
   private boolean failing;
+  private boolean hangs;
   private boolean logHasGap;
   private Runnable onFailure = () -> {};
   private int process;
@@ -361,6 +363,15 @@ public final class MemoryDisk {
     public void close() {}
   }
 
+  /** While it hangs, no write, sync or flush ends. Reads go on. */
+  public void setHangs(boolean hangs) {
+    this.hangs = hangs;
+    if (!hangs) {
+      afterHang.forEach(Runnable::run);
+      afterHang.clear();
+    }
+  }
+
   /** Sets how long a sync or a flush takes from now on, plus or minus half. */
   public void setSyncMillis(long millis) {
     syncMillis = millis;
@@ -549,13 +560,15 @@ public final class MemoryDisk {
 
       void add(long millis, Runnable task) {
         work.add(task);
-        loop.after(
-            millis,
-            () -> {
-              if (owner == process) {
-                work.remove().run();
-              }
-            });
+        loop.after(millis, this::runNext);
+      }
+
+      private void runNext() {
+        if (hangs) {
+          afterHang.add(() -> loop.soon(this::runNext));
+        } else if (owner == process) {
+          work.remove().run();
+        }
       }
     }
   }

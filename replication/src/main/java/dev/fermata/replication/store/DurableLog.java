@@ -66,6 +66,8 @@ public final class DurableLog {
     this.afterSync = afterSync;
     this.head = head.toBuilder();
     start = host.uniqueNumber();
+    Mark onMachine = host.disk.mark(group);
+    serial = Math.max(head.getMark().getSerial(), onMachine == null ? 0 : onMachine.getSerial());
     durableIndex = head.getLast();
     durableTerm = head.getTerm();
     durableStanding = head.getStanding();
@@ -152,9 +154,17 @@ public final class DurableLog {
     return unsyncedBytes;
   }
 
-  /** How long the oldest change has been waiting for the disk. */
-  public long stalledMillis() {
-    return writes.isEmpty() ? 0 : host.now() - writes.getFirst().since;
+  /** Whether a change has waited so long for the disk that this replica counts as down. */
+  public boolean isStalled() {
+    return !writes.isEmpty()
+        && host.now() - writes.getFirst().since > host.timings.raft().diskStallMillis;
+  }
+
+  /** Makes sure that a write is under way, so that a disk that hangs shows it. */
+  public void testDisk() {
+    if (writes.isEmpty()) {
+      write();
+    }
   }
 
   /**
@@ -211,6 +221,14 @@ public final class DurableLog {
     if (!isProven() && host.enforces(Rule.OLD_HOLDER_DROPS_TOKENS)) {
       head.clearHeldTokens();
     }
+    proveByToken();
+  }
+
+  /**
+   * Marks this replica as proven, because its own token was redeemed. It keeps the tokens of its
+   * peers: none was spent after the stop, and no other start can redeem that token.
+   */
+  public void proveByToken() {
     head.setStanding(Standing.PROVEN).clearTombstone().clearOwnToken();
     raiseFence(host.self, incarnation());
     write();
@@ -392,7 +410,8 @@ public final class DurableLog {
   }
 
   private Runnable handOver(Write write, List<Change> changes) {
-    Mark mark = Mark.newBuilder().setStart(start).setSerial(++serial).build();
+    serial = MarkOrder.nextSerial(serial, term());
+    Mark mark = Mark.newBuilder().setStart(start).setSerial(serial).build();
     write.handedOver = true;
     write.last = last();
     write.term = term();

@@ -88,21 +88,13 @@ public final class Recovery {
 
   private void checkMark(LogHead found) {
     Mark mark = host.disk.mark(group);
-    if (mark == null) {
-      if (found.getStanding() == Standing.PROVEN) {
-        head.setStanding(Standing.UNPROVEN);
-      }
-    } else if (holds(found, mark)) {
+    if (mark != null && MarkOrder.holds(found, mark)) {
       head.setInherited(mark);
-    } else {
+    } else if (mark != null && !MarkOrder.mayFollow(found, mark)) {
       lose("its disk is older than what it has acknowledged");
+    } else if (found.getStanding() == Standing.PROVEN) {
+      head.setStanding(Standing.UNPROVEN);
     }
-  }
-
-  private static boolean holds(LogHead head, Mark mark) {
-    return head.getInherited().equals(mark)
-        || (head.getMark().getStart() == mark.getStart()
-            && head.getMark().getSerial() >= mark.getSerial());
   }
 
   /** Whether this is the first start of one of the group's initial members. */

@@ -33,7 +33,7 @@ final class ScriptedLog<C, R> implements Log<C, R> {
 
   @Override
   public Report report() {
-    return new Report(7, leader(), voters, List.of(), proven, 0, "", "", Map.of());
+    return new Report(7, leader(), voters, List.of(), proven, true, 0, "", "", Map.of());
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Status;
 import dev.fermata.replication.schema.Envelope;
@@ -53,6 +54,26 @@ class ReadinessTest {
       assertThat(whyNotReady()).as("why it is not ready").isNotEmpty();
       fleet.scheduler.runFor(10);
     }
+  }
+
+  @Test
+  void duringAMoveOnlyAVoterThatDoesNotCountMakesItsNodeUnready() {
+    fleet.dropped = (to, packet) -> to.equals("n4") && isAppendOfAShard(packet);
+    fleet.add("n4");
+    fleet.scheduler.runFor(5_000);
+    fleet.drain("n3");
+    fleet.awaitThat(
+        "every shard moves",
+        () -> fleet.view().getGroupsList().stream().skip(1).allMatch(GroupInfo::getMoving));
+    fleet.scheduler.runFor(5_000);
+    assertThat(fleet.<List<String>>await(fleet.admin("n4")::whyNotReady)).isEmpty();
+
+    fleet.kill("n1");
+    fleet.machines.get("n1").disk.cutPower();
+    fleet.dropped = (to, packet) -> List.of("n1", "n4").contains(to) && isAppendOfAShard(packet);
+    fleet.start("n1");
+    fleet.scheduler.runFor(10_000);
+    assertThat(whyNotReady()).isNotEmpty().allMatch(why -> why.contains("may be an old copy"));
   }
 
   @Test

@@ -38,7 +38,7 @@ class StoppingLeaderTest {
 
   private <T> T stub(Class<T> type) {
     var voters = List.of("n1", "n2", "n3");
-    var report = new Log.Report(1, "n1", voters, List.of(), true, 0, "", "", Map.of());
+    var report = new Log.Report(1, "n1", voters, List.of(), true, true, 0, "", "", Map.of());
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),

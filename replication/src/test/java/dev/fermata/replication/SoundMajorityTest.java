@@ -1,0 +1,215 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.host.Settings;
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ordinary sequences of stops, moves and deaths, after which a majority must go on by itself. */
+class SoundMajorityTest {
+  private Script s = new Script(3, Settings.TINY);
+
+  @AfterEach
+  void nothingWasLost() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ABCD", "DCBA", "BACD", "CABD", "DBAC"})
+  void fourOfFiveStopInTurnAndStartAgain(String order) {
+    s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::crash);
+    for (int round = 0; round < 2; round++) {
+      all(order).forEach(s::stopCleanly);
+      all(order).forEach(server -> server.start(false));
+      assertThat(s.writeOn(order)).isTrue();
+    }
+  }
+
+  @Test
+  void aHolderThatRedeemsItsOwnTokenStillHasThoseOfOthers() {
+    stopInAChain();
+    all("BA").forEach(server -> server.restart(MemoryDisk::cutPower));
+    s.c.stop(MemoryDisk::crash);
+    s.runFor(1000);
+    assertThat(s.b.report().waitingFor()).contains("A, which holds its token and must first");
+
+    s.c.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
+  void butNotIfItIsOnlyTrusted() {
+    stopInAChain();
+    s.connect("AB");
+    all("BA").forEach(server -> server.restart(MemoryDisk::cutPower));
+    s.runFor(100);
+    s.a.hashMachine.log.trustDisk();
+    s.connectAll();
+    s.runFor(3000);
+
+    assertThat(s.a.isProven()).isTrue();
+    assertThat(s.b.isProven()).isFalse();
+  }
+
+  /** With D and E down, B leaves its token with A, and A with C. */
+  private void stopInAChain() {
+    s = new Script(5, Settings.TINY);
+    all("DE").forEach(server -> server.stop(MemoryDisk::crash));
+    all("BA").forEach(s::stopCleanly);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "C", "D"})
+  void withOneOfFiveDownACleanStopSurvivesThePowerCutOfAnyOther(String other) {
+    s = new Script(5, Settings.TINY);
+    s.e.stop(MemoryDisk::wipe);
+    s.stopCleanly(s.b);
+    s.server(other).restart(MemoryDisk::cutPower);
+    s.b.start(false);
+    assertThat(s.writeOn("ABCD")).isTrue();
+  }
+
+  @Test
+  void aVoterWhoseDiskHangsIsReplaced() {
+    s.c.disk.setHangs(true);
+    s.d.open(false);
+    s.keepMovingTo("ABD");
+    s.expectWhole("ABD");
+    assertThat(s.c.report().waitingFor()).contains("its disk does not finish a write");
+  }
+
+  @Test
+  void anotherMayBeEvictedJustAfterAnIdleDiskBeganToHang() {
+    s.runFor(10_000);
+    s.c.disk.setHangs(true);
+    s.stopCleanly(s.b);
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  @Test
+  void anIdleGroupDropsAVoterWhoseDiskHangsAndTakesItBack() {
+    s.runFor(10_000);
+    s.c.disk.setHangs(true);
+    for (int i = 0; i < 5; i++) {
+      s.dropAbsent(s.a, s.c);
+    }
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+
+    s.c.disk.setHangs(false);
+    s.keepMovingTo("ABC");
+    s.expectWhole("ABC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void disksMayReturnToMachinesThatHaveTheirEarlierMarks(int size) {
+    s = new Script(size, Settings.TINY);
+    String voters = "ABC".substring(0, size);
+    var earlier = all(voters).stream().map(it -> it.replaceMachine(it.disk.image())).toList();
+    assertThat(s.writeOn(voters)).isTrue();
+
+    for (int i = 0; i < size; i++) {
+      earlier.get(i).restore(s.servers.get(i).disk.image());
+      s.servers.get(i).moveTo(earlier.get(i));
+    }
+    assertThat(s.writeOn(voters)).isTrue();
+  }
+
+  /** The copy gets a later serial than the machine's mark, by hearing of a later term. */
+  @Test
+  void anOldCopyThatHasRunElsewhereIsNotProvenByThat() {
+    Image old = s.b.disk.image();
+    s.connect("AB");
+    assertThat(s.write(s.a)).isTrue();
+    s.links = (_, _, sent) -> !sent.hasAppend();
+    MemoryDisk machine = s.b.replaceMachine(old);
+    s.a.restart(MemoryDisk::crash);
+    s.runFor(5000);
+
+    s.connect("BC");
+    machine.restore(s.b.disk.image());
+    s.b.moveTo(machine);
+    assertThat(s.writeOn("BC")).isFalse();
+    assertThat(s.b.report().waitingFor()).contains("may be an old copy");
+  }
+
+  @Test
+  void aCopyFromALongerEarlierRunIsStillKnownToBeOld() {
+    s = new Script(1, Settings.TINY);
+    for (int i = 0; i < 50; i++) {
+      s.write(s.a);
+    }
+    Image old = s.a.disk.image();
+    s.a.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("A")).isTrue();
+
+    s.a.restart(disk -> disk.restore(old));
+    assertThat(s.writeOn("A")).isFalse();
+    assertThat(s.a.report().waitingFor()).contains("older than what it has acknowledged");
+  }
+
+  @Test
+  void oneSpareReplacesOneOfTwoThatStayDown() {
+    s = new Script(5, Settings.TINY);
+    all("DE").forEach(server -> server.stop(MemoryDisk::crash));
+    s.f.open(false);
+    s.keepMovingTo("ABCEF");
+    s.runFor(20_000);
+    assertThat(s.a.report().voters()).containsExactlyInAnyOrder("A", "B", "C", "E", "F");
+
+    s.a.stop(MemoryDisk::wipe);
+    assertThat(s.writeOn("BCF")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aProxyCountsWhileTheGroupMoves(String evicted) {
+    s.c.stop(MemoryDisk::cutPower);
+    s.d.open(false);
+    s.keepMovingTo("ACD");
+    s.runFor(3000);
+    assertThat(s.a.report().learners()).containsExactly("D");
+
+    s.stopCleanly(s.server(evicted));
+    s.c.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
+  void aStoreThatFailsForAMomentStillGetsTheTokens() {
+    s = Script.withStore(3);
+    s.store.losesAnswers = true;
+    all("ABC").forEach(server -> server.stopCleanly(MemoryDisk::cutPower));
+    s.runFor(500);
+    s.store.losesAnswers = false;
+    s.runFor(3500);
+
+    all("AB").forEach(server -> server.start(false));
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  @Test
+  void aStoreThatIsMountedLateIsAskedAgain() {
+    s = Script.withStore(3);
+    all("ABC").forEach(s::stopCleanly);
+    s.store.mounted = false;
+    all("AB").forEach(server -> server.restart(MemoryDisk::cutPower));
+    assertThat(s.writeOn("AB")).isFalse();
+
+    s.store.mounted = true;
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  private List<Server> all(String names) {
+    return Script.names(names).stream().map(s::server).toList();
+  }
+}
