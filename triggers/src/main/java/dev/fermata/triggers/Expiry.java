@@ -109,8 +109,8 @@ final class Expiry implements TriggerSpec {
   }
 
   private void take(Round round, Row row) {
-    if (!round.skipped.contains(row)) {
-      long copies = shrunk(row.getCount(), round.conflicts);
+    if (TupleSource.freeCopies(row) > 0 && !round.skipped.contains(row)) {
+      long copies = shrunk(TupleSource.freeCopies(row), round.conflicts);
       round.move(source, row, copies, moveTo);
       round.state.removed = Math.min(round.state.removed + copies, Long.MAX_VALUE / 2);
     }

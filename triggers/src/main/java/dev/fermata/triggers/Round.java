@@ -121,17 +121,16 @@ final class Round {
     return watcher.latest(run.id());
   }
 
-  /** Frees the places of the runs that are paused, and shows why they are. */
-  void setPausedRunsAside() {
+  /** Frees the places of the runs that wait for an operator or a reservation, and shows that. */
+  void setHeldUpRunsAside() {
     for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
       if (statusOf(run) instanceof RunWatcher.Running running
-          && running.isPaused()
+          && running.isHeldUp()
           && setAside.hasRoomFor(run)) {
         state.runs.remove(run);
         // Its ending will have its deeds.
         setAside.add(run.withDeeds(SentKeys.getDefaultInstance()), state, body);
-        report(
-            "%s: paused as %s, and waits for an operator".formatted(run.id(), running.pausedAs()));
+        report(run.id() + ": " + running.heldUpBy());
       }
     }
   }

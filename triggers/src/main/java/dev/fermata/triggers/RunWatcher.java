@@ -27,8 +27,8 @@ final class RunWatcher {
       return this instanceof Committed || this instanceof Failed || this instanceof Abandoned;
     }
 
-    default boolean isPaused() {
-      return this instanceof Running(var pausedAs) && !pausedAs.isEmpty();
+    default boolean isHeldUp() {
+      return this instanceof Running(var heldUpBy) && !heldUpBy.isEmpty();
     }
   }
 
@@ -36,9 +36,9 @@ final class RunWatcher {
   record Pending() implements RunStatus {}
 
   /**
-   * @param pausedAs the reason of its pause, or empty
+   * @param heldUpBy for people: why it waits for an operator or a reservation, or else empty
    */
-  record Running(String pausedAs) implements RunStatus {}
+  record Running(String heldUpBy) implements RunStatus {}
 
   /**
    * Its home has no such workflow. It may yet be started by a controller that has been replaced.
@@ -112,10 +112,10 @@ final class RunWatcher {
   }
 
   private void poll(String id, long waitMillis) {
-    if (runs.getOrDefault(id, new Pending()).isPaused()) {
+    if (runs.getOrDefault(id, new Pending()).isHeldUp()) {
       client.status(namespace.stored(id), waitMillis, observer(id));
     } else if (runs.containsKey(id)) {
-      client.statusOnceEndedOrPaused(namespace.stored(id), waitMillis, observer(id));
+      client.statusOnceEndedOrHeldUp(namespace.stored(id), waitMillis, observer(id));
     }
   }
 
@@ -124,7 +124,7 @@ final class RunWatcher {
       switch (outcome) {
         case Outcome.Done<Status>(var status) when status.hasEnding() -> see(id, ending(status));
         case Outcome.Done<Status>(var status) -> {
-          see(id, new Running(status.getPaused().getReason()));
+          see(id, new Running(heldUpBy(status)));
           poll(id, loop.timings().workflow().triggerRunPollMillis);
         }
         case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
@@ -139,6 +139,13 @@ final class RunWatcher {
         }
       }
     };
+  }
+
+  private static String heldUpBy(Status status) {
+    if (status.hasPaused()) {
+      return "paused as %s, and waits for an operator".formatted(status.getPaused().getReason());
+    }
+    return status.getAwaitsFreeCopies() ? "waits for copies that others have reserved" : "";
   }
 
   private static RunStatus ending(Status status) {
@@ -157,7 +164,7 @@ final class RunWatcher {
   private void see(String id, RunStatus runStatus) {
     var before = runs.replace(id, runStatus);
     boolean isNews =
-        runStatus.isPaused()
+        runStatus.isHeldUp()
             ? !runStatus.equals(before)
             : !(runStatus instanceof Running || runStatus instanceof Pending);
     if (before != null && isNews) {

@@ -10,10 +10,10 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * A consumer's runs that wait for something other than a backoff: those that were paused, and
- * tuples that cannot be served now. They keep their tuples and their deeds, but take no place under
- * the consumer's limit. Each is a tuple of its own, so that a crowd of them does not make the
- * trigger's state large. This is a controller's copy of those tuples.
+ * A consumer's runs that wait for something other than a backoff: those that were paused or met a
+ * reservation, and tuples that cannot be served now. They keep their tuples and their deeds, but
+ * take no place under the consumer's limit. Each is a tuple of its own, so that a crowd of them
+ * does not make the trigger's state large. This is a controller's copy of those tuples.
  *
  * <p>Invariant: they change only in a transaction that gives the state a new {@link
  * TriggerState#setAsideVersion}. So the copy is right if it has the state's version.

@@ -75,7 +75,7 @@ record StandingConsumer(
 
   @Override
   public void plan(Round round) {
-    round.setPausedRunsAside();
+    round.setHeldUpRunsAside();
     for (var run : List.copyOf(round.state.runs)) {
       if (!run.isOpen() && cannotBeMoved(round, run) && round.setAside.hasRoomFor(run)) {
         round.state.runs.remove(run);
@@ -228,7 +228,8 @@ record StandingConsumer(
 
     @Override
     public boolean wants(Row row, String digest) {
-      return row.getCount() > assigned.getOrDefault(digest, 0L) && !round.skipped.contains(digest);
+      return TupleSource.freeCopies(row) > assigned.getOrDefault(digest, 0L)
+          && !round.skipped.contains(digest);
     }
 
     @Override

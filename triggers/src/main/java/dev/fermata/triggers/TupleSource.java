@@ -41,8 +41,12 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
 
   /** Identifies a tuple under its key, whatever its count. */
   static String digest(Row row) {
-    var hash = Digests.sha256(row.toBuilder().clearCount().build().toByteString());
+    var hash = Digests.sha256(row.toBuilder().clearCount().clearReserved().build().toByteString());
     return HexFormat.of().formatHex(hash.substring(0, DIGEST_BYTES).toByteArray());
+  }
+
+  static long freeCopies(Row row) {
+    return row.getCount() - row.getReserved();
   }
 
   Namespace ownerFor(Namespace user) {
@@ -73,7 +77,11 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
   }
 
   Query query() {
-    return Query.newBuilder().setPattern(pattern).setEveryKey(everyKey).build();
+    return Query.newBuilder()
+        .setPattern(pattern)
+        .setEveryKey(everyKey)
+        .setShowsReserved(true)
+        .build();
   }
 
   boolean covers(String key) {

@@ -321,7 +321,7 @@ public final class ClientService {
     status(id, waitMillis, false, then);
   }
 
-  public void statusOnceEndedOrPaused(String id, long waitMillis, Consumer<Outcome<Status>> then) {
+  public void statusOnceEndedOrHeldUp(String id, long waitMillis, Consumer<Outcome<Status>> then) {
     status(id, waitMillis, true, then);
   }
 

@@ -4,6 +4,7 @@ import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.ApplyPuts;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Position;
@@ -37,6 +38,8 @@ public final class Space {
   public interface Observer {
     default void granted() {}
 
+    default void ticketEnded(ChannelId channel) {}
+
     default void committed(Hold hold, Position position) {}
 
     /** This share of a hold has ended: a slice of a large commit, or some members. */
@@ -62,7 +65,12 @@ public final class Space {
   public Space(Store store, int cachedChannels) {
     this.channels = new Channels(store, cachedChannels);
     this.holds = new Holds(store, channels);
-    this.tickets = new Tickets(new TicketTable(store, channels), channels, holds);
+    this.tickets =
+        new Tickets(
+            new TicketTable(store, channels),
+            channels,
+            holds,
+            channel -> observer.ticketEnded(channel));
     this.recent = new RecentDeltas(store);
     this.settled = new SettledSet(store);
   }

@@ -14,6 +14,7 @@ import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.TicketTable;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -30,11 +31,13 @@ public final class Tickets {
   public final TicketTable table;
   private final Channels channels;
   private final Holds holds;
+  private final Consumer<ChannelId> ended;
 
-  Tickets(TicketTable table, Channels channels, Holds holds) {
+  Tickets(TicketTable table, Channels channels, Holds holds, Consumer<ChannelId> ended) {
     this.table = table;
     this.channels = channels;
     this.holds = holds;
+    this.ended = ended;
   }
 
   /**
@@ -151,6 +154,7 @@ public final class Tickets {
   private void end(Ticket ticket, long time) {
     table.remove(ticket);
     remember(ticket.getId(), time);
+    ended.accept(ticket.getId().getChannel());
   }
 
   /** Leaves an empty ticket, which refuses a request that is still on its way. */

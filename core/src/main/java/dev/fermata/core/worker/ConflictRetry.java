@@ -104,6 +104,11 @@ final class ConflictRetry {
     return again;
   }
 
+  /** The workflow waits for the space, so a later refusal of the same takes is news. */
+  void forgetRefusal() {
+    refusedTakes = List.of();
+  }
+
   /** Counts a check that found false claims. Returns whether the next try needs a turn. */
   boolean checkFailed() {
     return ++failedChecks >= FAILED_CHECKS_FOR_QUEUEING;

@@ -323,6 +323,7 @@ final class Run {
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
     if (!blockedOn.isEmpty()) {
+      conflictRetry.forgetRefusal();
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));

@@ -44,7 +44,10 @@ import org.jspecify.annotations.Nullable;
  * is granted. So a refusal leaves nothing that could rewind the workflow.
  */
 final class Reservations {
-  /** A reservation is contested once so many of its requests have been in vain. */
+  /**
+   * A reservation is contested once it has asked for the same copies so often. A lost race for
+   * other copies does not count, since each leaves fewer to race for.
+   */
   private static final int MAX_REQUESTS = 32;
 
   /**
@@ -92,10 +95,11 @@ final class Reservations {
   private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
 
   /**
-   * How many requests each branch's reservation has sent. Answers from earlier runs do not count,
-   * or their refusals would last for ever. Only a read acts on this, so it need not be saved.
+   * How often each branch's reservation has asked for each choice of tuples. Answers from earlier
+   * runs do not count, or their refusals would last for ever. Only a read acts on this, so it need
+   * not be saved.
    */
-  private final Map<Integer, Integer> requests = new HashMap<>(0);
+  private final Map<Integer, Map<Integer, Integer>> requests = new HashMap<>(0);
 
   /** Those that wait for a sibling's ticket. A restored run finds that out again. */
   private final List<Open> waiting = new ArrayList<>(0);
@@ -125,6 +129,23 @@ final class Reservations {
     byBranch.put(branch.number(), open);
   }
 
+  /**
+   * Whether a blocking take waits for copies that others have reserved. A consumer's run that has
+   * done nothing yet aborts instead, so that its tuple waits, of which there can be any number.
+   */
+  boolean isWorthWaiting() {
+    var start = interpreter.start();
+    if (!start.hasTake() || start.getRun().getSentKeys().getKeysCount() > 0) {
+      return true;
+    }
+    for (var call : calls.facts()) {
+      if (call.getKind() != Intent.Kind.MEMO && call.getKind() != Intent.Kind.TIMER) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Blocks a reservation's read while a sibling asks for tuples that it would find as well. */
   boolean holdsBack(Branch reader) {
     var own = byBranch.isEmpty() ? null : byBranch.get(reader.number());
@@ -149,10 +170,13 @@ final class Reservations {
   /** Returns what a reservation's read is journaled as, given what a take would have found. */
   Finding read(Branch reader, Finding found, Fit fit) throws PageWanted {
     var open = requireNonNull(byBranch.get(reader.number()));
-    if (found.getPicksCount() > 0 && requests.getOrDefault(reader.number(), 0) >= MAX_REQUESTS) {
+    var wanted = asBefore(open, found, fit);
+    if (wanted.getPicksCount() > 0
+        && requests.getOrDefault(reader.number(), Map.of()).getOrDefault(hashOfPicks(wanted), 0)
+            >= MAX_REQUESTS) {
       return Finding.newBuilder().setAlternative(1).setReserved(true).build();
     }
-    var finding = asBefore(open, found, fit).toBuilder();
+    var finding = wanted.toBuilder();
     for (var pick : finding.getPicksBuilderList()) {
       // Copies that others have reserved cannot stand in for what a sibling has put.
       long free = interpreter.channels().free(open.channel(), pick.getTuple());
@@ -270,9 +294,15 @@ final class Reservations {
   private void ask(Open open, Intent.Builder call) {
     call.setCall(interpreter.nextKey(open.branch, "reserve", Requests.message(call.getRequest())));
     if (!calls.isRecorded(call.getCall())) {
-      requests.merge(open.branch.number(), 1, Integer::sum);
+      requests
+          .computeIfAbsent(open.branch.number(), _ -> new HashMap<>())
+          .merge(hashOfPicks(requireNonNull(open.read).finding()), 1, Integer::sum);
     }
     await(open, new Wait.Calling(call.build(), Record.class));
+  }
+
+  private static int hashOfPicks(Finding finding) {
+    return finding.getPicksList().stream().map(SeenCopies::getTuple).toList().hashCode();
   }
 
   private static void countGrant(Open open) {

@@ -97,7 +97,12 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
     return channels().match(match.wants(), fit, withheld);
   }
 
-  private @Nullable Finding unlessBlocked(Finding finding, Withheld withheld) {
+  private @Nullable Finding unlessBlocked(Finding finding, Withheld withheld) throws PageWanted {
+    if (finding.getReserved() && match.blocking() && interpreter.reservations().isWorthWaiting()) {
+      branch.blockedOn = channels().blockedOnReserved(match.wants(), fit);
+      branch.hasPassedOver = false;
+      return null;
+    }
     if (!match.isBlockedBy(finding)) {
       return finding;
     }

@@ -152,6 +152,19 @@ class ConsumerDeedsTest {
     assertThat(List.of(shown("failed"), shown("removed"))).containsExactly("5", "1");
   }
 
+  @Test
+  void anAttemptThatWaitsForAReservedCopyAfterADeedGivesUpItsPlace() {
+    bank.put("stop", "stops", "{'id': 'o1', 'how': ''}", 1);
+    bank.start("holder", "holdAStop", "o1", "");
+    consume("wireAndTake");
+    assertThat(List.of(shown("running"), shown("setAside"))).containsExactly("0", "1");
+
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel("holder", then));
+    cluster.pass(ofSeconds(5));
+    assertThat(shown("committed")).isEqualTo("1");
+    assertThat(operations()).containsExactly("wire");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"reserved", "reserved for members", "no-match"})
   void aProgramsOwnReasonMeansNothingToItsConsumer(String reason) {

@@ -120,6 +120,12 @@ public final class Fulfilment {
   }
 
   @Workflow
+  public static void wireAndTake(Flow flow, Job job) {
+    flow.call(WIRE, job);
+    var _ = flow.take(STOPS.at(""));
+  }
+
+  @Workflow
   public static void chargeAndAbort(Flow flow, Job job) {
     flow.call(CHARGE, job);
     throw flow.abort(job.id());

@@ -129,6 +129,11 @@ final class BoxOffice {
   }
 
   @Workflow
+  static boolean tryGrab(Flow flow, Order order) {
+    return flow.tryTake(SEATS, order.seats());
+  }
+
+  @Workflow
   static void grabOrElse(Flow flow, Order order) {
     var _ = flow.await(SEATS.take().or(PRICES.read()));
   }

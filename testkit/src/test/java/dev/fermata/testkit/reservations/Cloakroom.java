@@ -27,4 +27,9 @@ final class Cloakroom {
 
   @Workflow
   static void clear(Flow flow, Peg peg) {}
+
+  @Workflow
+  static Peg hang(Flow flow, Visit visit) {
+    return flow.take(PEGS.at(visit.room()));
+  }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "resuming at every wait: {0}")
@@ -47,30 +48,53 @@ class ReservationsTest {
 
     assertThat(cluster.count(SEATS)).isEqualTo(5);
     assertThat(start("count", 5, 0).result(Long.class)).isEqualTo(5);
-    assertThat(start("grab", 2, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 2, 0).abortReason()).isEqualTo("reserved");
     assertThat(start("hold", 2, 1).abortReason()).isEqualTo("CONTESTED");
     assertThat(start("hold", 6, 1).abortReason()).isEqualTo("TOO_FEW");
     start("grab", 1, 0).committed();
-    assertThat(start("grabOrElse", 1, 0).abortReason()).isEqualTo("reserved");
+    var chooser = start("grabOrElse", 1, 0);
+    assertThat(chooser.isRunning()).isTrue();
 
     bank.next().answer(new Ok());
     holder.delivered();
     assertThat(cluster.count(SEATS)).isZero();
+    chooser.committed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "put", "time"})
+  void aBlockingTakeWaitsUntilACopyIsFree(String freedBy) {
+    cluster.put(SEATS, ONE);
+    var holder = start("hold", 1, 60);
+    var taker = start("grab", 1, 0);
+    cluster.failOver();
+    cluster.skip(Duration.ofMinutes(50));
+    assertThat(taker.status().getAwaitsFreeCopies()).isTrue();
+
+    switch (freedBy) {
+      case "abort" -> holder.cancel();
+      case "put" -> cluster.put(SEATS, TWO);
+      default -> cluster.skip(Duration.ofMinutes(11));
+    }
+    cluster.skip(Duration.ofSeconds(2));
+
+    assertThat(taker.isRunning()).isFalse();
+    assertThat(taker.result(Seat.class)).isEqualTo(freedBy.equals("put") ? TWO : ONE);
   }
 
   @Test
-  void anEarlierTakerGetsAnotherSeatOrIsRefusedAtItsCommit() {
+  void anEarlierTakerGetsAnotherSeatOrWaitsForOne() {
     cluster.put(SEATS, ONE);
     var unlucky = start("grab", 1, 1);
     var lucky = start("grab", 1, 10);
     start("hold", 1, 60);
 
     cluster.skip(Duration.ofSeconds(58));
-    assertThat(unlucky.isRunning()).isFalse();
-    assertThat(unlucky.abortReason()).isEqualTo("reserved");
-    cluster.put(SEATS, TWO);
+    assertThat(unlucky.status().getAwaitsFreeCopies()).isTrue();
+    cluster.put(SEATS, TWO, 2);
     cluster.skip(Duration.ofMinutes(10));
     assertThat(lucky.result(Seat.class)).isEqualTo(TWO);
+    assertThat(unlucky.result(Seat.class)).isEqualTo(TWO);
   }
 
   @Test
@@ -172,7 +196,7 @@ class ReservationsTest {
     cluster.skip(Duration.ofMinutes(29));
 
     assertThat(holder.status().getRewinds()).isOne();
-    assertThat(start("grab", 2, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 2, 0).abortReason()).isEqualTo("reserved");
     cluster.skip(Duration.ofMinutes(2));
     start("grab", 2, 0).committed();
   }
@@ -205,7 +229,7 @@ class ReservationsTest {
     assertThat(holder.isRunning()).isTrue();
     cluster.skip(Duration.ofMinutes(5));
 
-    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 1, 0).abortReason()).isEqualTo("reserved");
     bank.next().answer(new Ok());
     holder.committed();
     assertThat(cluster.count(SEATS)).isZero();
@@ -220,7 +244,7 @@ class ReservationsTest {
     bank.next().answer(new Ok());
     cluster.skip(Duration.ofSeconds(1));
 
-    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 1, 0).abortReason()).isEqualTo("reserved");
     cluster.skip(Duration.ofMinutes(5));
     holder.committed();
   }
@@ -234,7 +258,7 @@ class ReservationsTest {
     bank.next().answer(new Ok());
     cluster.skip(Duration.ofMinutes(5));
 
-    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 1, 0).abortReason()).isEqualTo("reserved");
     cluster.skip(Duration.ofMinutes(10));
     holder.committed();
   }
@@ -246,7 +270,7 @@ class ReservationsTest {
     cluster.redeploy(BoxOffice.class, Cloakroom.class);
     holder.migrate();
 
-    assertThat(start("grab", 1, 0).abortReason()).isEqualTo("reserved");
+    assertThat(start("tryGrab", 1, 0).abortReason()).isEqualTo("reserved");
     bank.next().answer(new Ok());
     holder.committed();
   }

@@ -81,8 +81,7 @@ class ReservedShardsTest {
     List.of("a", "b", "c", "d").forEach(room -> put(room, 1));
     var holders = List.of(hold("a", 120), hold("b", 120), hold("d", 120));
     pass(Duration.ofSeconds(1));
-    cluster.<Json>done(
-        then -> cluster.lane().triggers().define("t", Json.parse(json(trigger)), then));
+    define(trigger);
     pass(Duration.ofMinutes(5));
 
     assertThat(take("c")).isEqualTo("no-match");
@@ -91,6 +90,58 @@ class ReservedShardsTest {
     pass(Duration.ofMinutes(60));
     assertThat(take("a")).isEqualTo("no-match");
     assertThat(transact("{'take': [{'channel': 'pegs.dead', 'key': 'a'}]}")).isEqualTo("no-match");
+  }
+
+  @Test
+  void theFreeCopiesOfAReservedTupleExpire() {
+    IntStream.range(0, 100).forEach(_ -> put("a", 1));
+    var holder = hold("a", 120);
+    pass(Duration.ofSeconds(1));
+    define("{'kind': 'expiry', 'channel': 'pegs', 'field': 'number', 'unit': 'milliseconds'}");
+    pass(Duration.ofSeconds(5));
+
+    assertThat(take("a")).isEqualTo("reserved");
+    assertThat(holdersOf("a")).containsExactly(holder);
+  }
+
+  @Test
+  void aCrowdOfWaitingTakesGetsTheCopiesThatOneCommitPuts() {
+    put("a", 1);
+    hold("a", 120);
+    pass(Duration.ofSeconds(1));
+    var crowd = IntStream.range(0, 40).mapToObj(i -> "c" + i).toList();
+    crowd.forEach(
+        id -> cluster.lane().clientService().start(id, "hang", visit("a", 0), "", _ -> {}));
+    pass(Duration.ofSeconds(5));
+    transact("{'put': [{'channel': 'pegs', 'key': 'a', 'tuple': {'number': 2}, 'count': 40}]}");
+    pass(Duration.ofSeconds(5));
+
+    assertThat(crowd).map(this::outcome).containsOnly("committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 10_200})
+  void refusedTuplesWaitForAMinuteAndHoldUpNoOther(int orders) {
+    put("rare", 1);
+    put("common", 1);
+    hold("rare", 120);
+    var order = "{'channel': 'visits', 'key': 'k', 'tuple': {'room': '%s', 'minutes': %d}}";
+    for (int first = 0; first < orders; first += 200) {
+      var puts = IntStream.range(first, first + 200).mapToObj(i -> order.formatted("rare", i));
+      transact("{'put': " + puts.toList() + "}");
+    }
+    transact("{'put': [" + order.formatted("common", 999_999) + "]}");
+    define("{'kind': 'consumer', 'type': 'hang', 'channel': 'visits', 'limit': 64}");
+    pass(Duration.ofSeconds(30));
+
+    assertThat(take("common")).isEqualTo("no-match");
+    Json shown = cluster.done(then -> cluster.lane().triggers().list(then));
+    assertThat(shown.canonical().toStringUtf8()).contains("\"refused\":" + orders + ",");
+  }
+
+  private void define(String trigger) {
+    cluster.<Json>done(
+        then -> cluster.lane().triggers().define("t", Json.parse(json(trigger)), then));
   }
 
   private String hold(String room, int minutes) {

@@ -108,7 +108,7 @@ final class LongPolls implements LeaderTask {
         && workflow != null
         && (!workflow.hasEnded()
             || (await.getUntilChildrenStart() && !workflow.children().isEmpty()))
-        && !(await.getUntilPaused() && workflow.isPaused())
+        && !(await.getUntilPaused() && (workflow.isPaused() || workflow.awaitsFreeCopies()))
         && (await.getMessage().isEmpty()
             || new MessageLog(workflow).awaitsReply(await.getMessage()));
   }

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
@@ -140,6 +141,7 @@ public final class WorkflowState {
     } else if (phase instanceof Phase.Held(var paused)) {
       status.setPaused(paused);
     }
+    status.setAwaitsFreeCopies(awaitsFreeCopies());
     if (calls.hasUndelivered()) {
       CallReports.countAfterCommit(calls, status);
     }
@@ -161,6 +163,11 @@ public final class WorkflowState {
 
   public boolean isPaused() {
     return phase instanceof Phase.Held;
+  }
+
+  public boolean awaitsFreeCopies() {
+    var blocked = blocked();
+    return blocked != null && blocked.getUntilList().stream().anyMatch(Claim::hasVersion);
   }
 
   public boolean isOpen() {

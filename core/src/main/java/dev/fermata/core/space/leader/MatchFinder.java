@@ -1,6 +1,7 @@
 package dev.fermata.core.space.leader;
 
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
@@ -67,6 +68,16 @@ final class MatchFinder {
     var reserved = space.tickets.ofOthers(channel, find.getWorkflow());
     marked.getRowsBuilderList().forEach(it -> it.setReserved(reserved.applyAsLong(it.getTuple())));
     return marked.build();
+  }
+
+  boolean mayHaveFreeCopies(ChannelId channel) {
+    boolean[] found = {false};
+    FreeSearch.Visitor first =
+        (_, _) -> {
+          found[0] = true;
+          return false;
+        };
+    return freeSearch(Patterns.any(channel), "").run(0, slice(), first).isPresent() || found[0];
   }
 
   private Found committed(Find find) {

@@ -240,11 +240,12 @@ final class PageBuilder {
       page.setNext(first.getKey().cursor());
       return false;
     }
-    page.addRows(
-        Row.newBuilder()
-            .setKeyBytes(first.getKey().key())
-            .setTuple(copies.tuple())
-            .setCount(copies.count()));
+    var row = Row.newBuilder().setKeyBytes(first.getKey().key()).setTuple(copies.tuple());
+    if (read.getQuery().getShowsReserved()) {
+      var channel = read.getQuery().getPattern().getChannel().toBuilder().setKey(row.getKey());
+      row.setReserved(space.tickets.ofOthers(channel.build(), "").applyAsLong(copies.tuple()));
+    }
+    page.addRows(row.setCount(copies.count()));
     return true;
   }
 }

@@ -5,6 +5,7 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
@@ -65,6 +66,7 @@ public final class SpaceLeader {
   private final TimestampCache timestampCache;
   private final SnapshotReader snapshotReader;
   private final ChangeWaiters changeWaiters;
+  private final FreeCopyWaiters freeCopyWaiters;
   private final Watchers watchers;
   private final Subscribers subscribers;
   private final InDoubtResolver inDoubtResolver;
@@ -94,7 +96,9 @@ public final class SpaceLeader {
     this.snapshotReader =
         new SnapshotReader(space, deadlines, scheduler, timestampCache, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
-    this.watchers = new Watchers(space, deadlines, indexer, scheduler.memory(), loop.random());
+    this.freeCopyWaiters = new FreeCopyWaiters(deadlines, loop.random(), finder::mayHaveFreeCopies);
+    this.watchers =
+        new Watchers(space, deadlines, indexer, freeCopyWaiters, scheduler.memory(), loop.random());
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
@@ -241,7 +245,12 @@ public final class SpaceLeader {
 
   /** No claim checks a refusal as reserved, so it must not rest on a deposed leader's word. */
   private void send(Find find, Found found, Consumer<SpaceResponse> reply) {
-    var response = SpaceResponse.newBuilder().setFound(found).build();
+    var channel = find.getPattern().getChannel();
+    var page =
+        space.channels.hasTickets(channel)
+            ? found.toBuilder().setVersion(freeCopyWaiters.versionOf(channel)).build()
+            : found;
+    var response = SpaceResponse.newBuilder().setFound(page).build();
     if (find.getFreeOnly() || found.getRowsList().stream().anyMatch(it -> it.getReserved() > 0)) {
       host.confirm(() -> reply.accept(response));
     } else {
@@ -379,6 +388,11 @@ public final class SpaceLeader {
       if (release.committed()) {
         watchers.committed(release.hold());
         subscribers.committed(release.hold());
+        for (var part : release.hold().channelParts()) {
+          if (!part.changes().isEmpty()) {
+            freeCopyWaiters.changed(part.channel());
+          }
+        }
         changeWaiters.committed(release.hold());
       }
     }
@@ -397,6 +411,12 @@ public final class SpaceLeader {
     public void committed(Hold hold, Position position) {
       timestampCache.committed(hold, position);
       largeCommits.committed(hold);
+    }
+
+    @Override
+    public void ticketEnded(ChannelId channel) {
+      freeCopyWaiters.changed(channel);
+      subscribers.changed(channel);
     }
 
     @Override

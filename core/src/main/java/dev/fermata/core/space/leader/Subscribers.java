@@ -3,6 +3,7 @@ package dev.fermata.core.space.leader;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.AwaitFired;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.SubscriptionState;
@@ -69,11 +70,15 @@ public final class Subscribers {
     if (!overflowed.isEmpty()) {
       for (var part : hold.channelParts()) {
         if (!part.changes().isEmpty()) {
-          int channelHash = ChannelHashes.of(part.channel());
-          overflowed.forEach(subscriber -> subscriber.noteChange(channelHash));
+          changed(part.channel());
         }
       }
     }
+  }
+
+  void changed(ChannelId channel) {
+    int channelHash = ChannelHashes.of(channel);
+    overflowed.forEach(subscriber -> subscriber.noteChange(channelHash));
   }
 
   private record HeldPoll(Consumer<SubscriptionState> reply, Loop.Timer timeout) {}

@@ -94,10 +94,13 @@ final class Watchers {
   abstract static class Watcher {
     private List<Interest> interests = List.of();
 
+    /** These withdraw its claims from the {@link FreeCopyWaiters}. */
+    private List<Runnable> withdrawals = List.of();
+
     abstract void fire();
 
     boolean isWatching() {
-      return !interests.isEmpty();
+      return !interests.isEmpty() || !withdrawals.isEmpty();
     }
   }
 
@@ -121,6 +124,7 @@ final class Watchers {
   private final Space space;
   private final DeadlineQueue deadlines;
   private final Indexer indexer;
+  private final FreeCopyWaiters freeCopyWaiters;
   private final Map<ChannelId, PatternMap<Topic>> topics = new HashMap<>();
 
   /**
@@ -152,11 +156,13 @@ final class Watchers {
       Space space,
       DeadlineQueue deadlines,
       Indexer indexer,
+      FreeCopyWaiters freeCopyWaiters,
       MemoryBudget budget,
       RandomGenerator random) {
     this.unwatchedCounts = new UnwatchedCounts(indexer, deadlines, random);
     this.memory = budget.open(MemoryBudget.Use.WATCHES);
     this.indexer = indexer;
+    this.freeCopyWaiters = freeCopyWaiters;
     this.space = space;
     this.deadlines = deadlines;
   }
@@ -176,6 +182,7 @@ final class Watchers {
       }
     }
     var added = new ArrayList<Interest>(claims.size());
+    var withdrawals = new ArrayList<Runnable>(0);
     for (int i = 0; i < claims.size(); i++) {
       var claim = claims.get(i);
       if (lacksRoomFor(claim)) {
@@ -184,6 +191,10 @@ final class Watchers {
           unwatchedCounts.offer(claim.getPattern(), () -> fireIfFalse(watcher, claim));
         }
         continue;
+      }
+      if (claim.hasVersion()) {
+        withdrawals.add(freeCopyWaiters.add(claim, () -> fire(watcher)));
+        memory.add(INTEREST_BYTES);
       }
       var bounds = Bounds.of(claim);
       if (bounds.hasFloor()) {
@@ -195,6 +206,7 @@ final class Watchers {
       }
     }
     watcher.interests = List.copyOf(added);
+    watcher.withdrawals = List.copyOf(withdrawals);
   }
 
   private boolean lacksRoomFor(Claim claim) {
@@ -220,6 +232,14 @@ final class Watchers {
   void remove(Watcher watcher) {
     watcher.interests.forEach(this::unregister);
     watcher.interests = List.of();
+    watcher.withdrawals.forEach(Runnable::run);
+    memory.add((long) -INTEREST_BYTES * watcher.withdrawals.size());
+    watcher.withdrawals = List.of();
+  }
+
+  private void fire(Watcher watcher) {
+    remove(watcher);
+    watcher.fire();
   }
 
   boolean isEmpty() {
@@ -321,9 +341,7 @@ final class Watchers {
           return;
         }
         copiesLeft -= role == Role.TAKER ? interest.bound + 1 : 0;
-        var watcher = requireNonNull(interest.watcher);
-        remove(watcher);
-        watcher.fire();
+        fire(requireNonNull(interest.watcher));
       }
     }
     var unserved = topic.firstFalse(Role.TAKER, count);
@@ -345,12 +363,15 @@ final class Watchers {
   }
 
   private boolean fireIfFalse(Watcher watcher, Claim claim) {
-    if (Bounds.of(claim).includesAll(Bounds.exactly(space.channels.count(claim.getPattern())))) {
-      return false;
+    boolean holds =
+        claim.hasVersion()
+            ? freeCopyWaiters.isCurrent(claim)
+            : Bounds.of(claim)
+                .includesAll(Bounds.exactly(space.channels.count(claim.getPattern())));
+    if (!holds) {
+      fire(watcher);
     }
-    remove(watcher);
-    watcher.fire();
-    return true;
+    return !holds;
   }
 
   private Interest register(Role role, long bound, Watcher watcher, Claim claim) {

@@ -54,6 +54,12 @@ final class Matcher {
     return finding.build();
   }
 
+  /** What a take or a read would find if nothing were reserved. */
+  Finding matchDespiteReservations() throws PageWanted {
+    choose();
+    return finding.build();
+  }
+
   private void count(Want want) throws PageWanted {
     if (fit.filterOf(0) != null) {
       // No pattern describes the tuples that pass, so each of them is claimed.

@@ -256,6 +256,25 @@ public final class OwnChannels {
         .toList();
   }
 
+  /** Likewise for a match that has failed only since others have reserved what it takes. */
+  public List<Claim> blockedOnReserved(List<Want> wants, Fit fit) throws PageWanted {
+    var until = new ArrayList<Claim>();
+    boolean isChoice = wants.getFirst().alternative() != wants.getLast().alternative();
+    if (isChoice) {
+      var matcher = new Matcher(privateTuples, pageCache, wants, fit, Withheld.NOTHING);
+      until.addAll(claimsBehind(matcher.matchDespiteReservations(), wants, (_, _, _) -> 0));
+    }
+    var taken = wants.stream().filter(it -> it.shared() && it.takes()).map(Want::channel);
+    for (var channel : taken.distinct().toList()) {
+      var version = pageCache.versionOf(channel);
+      if (version != null) {
+        var unchanged = Claim.newBuilder().setPattern(Patterns.any(channel)).setVersion(version);
+        until.add(unchanged.setForTake(!isChoice).build());
+      }
+    }
+    return until;
+  }
+
   public void merge(int branch, int parent) {
     staging.merge(branch, parent);
     notes.merge(branch, parent);

@@ -95,6 +95,9 @@ public final class PageCache {
    */
   private final Map<Pattern, Row> reserved = new HashMap<>(0);
 
+  /** For each channel with tickets, the version of its first page. */
+  private final Map<ChannelId, Long> versions = new HashMap<>(0);
+
   private long bytes;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
@@ -167,6 +170,9 @@ public final class PageCache {
   }
 
   private void noteReserved(ChannelId channel, Found page) {
+    if (page.getVersion() != 0) {
+      versions.putIfAbsent(channel, page.getVersion());
+    }
     for (var row : page.getRowsList()) {
       if (row.getReserved() > 0) {
         reserved.put(Patterns.exactly(channel, row.getTuple()), row);
@@ -174,6 +180,10 @@ public final class PageCache {
         reserved.remove(Patterns.exactly(channel, row.getTuple()));
       }
     }
+  }
+
+  @Nullable Long versionOf(ChannelId channel) {
+    return versions.get(channel);
   }
 
   boolean showsReservations() {
@@ -213,6 +223,7 @@ public final class PageCache {
       cursors = new HashMap<>();
       totals = new HashMap<>();
     }
+    versions.clear();
     cursorsOfFree.clear();
     censuses.clear();
     reserved.clear();
