@@ -19,7 +19,10 @@ final class SkippedTuples {
 
   private final Loop loop;
 
-  /** When each tuple may be tried again, by its digest. The earliest comes first. */
+  /**
+   * When each tuple may be tried again, by its digest, or for one copy by its series. The earliest
+   * comes first.
+   */
   private final SequencedMap<String, Long> retryAt = new LinkedHashMap<>();
 
   private long nextPassAt = Long.MIN_VALUE;

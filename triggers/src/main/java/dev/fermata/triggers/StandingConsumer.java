@@ -1,6 +1,5 @@
 package dev.fermata.triggers;
 
-import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.tuple.Json;
@@ -122,6 +121,9 @@ record StandingConsumer(
   }
 
   private boolean isDue(Round round, Run run) {
+    if (round.skipped.contains(run.series().name())) {
+      return false;
+    }
     return covers(round, run)
         ? run.isDueAt(round.nowMillis) && !cannotBeMoved(round, run)
         : run.isDueAt(round.nowMillis) || !run.hasDeeds();
@@ -191,8 +193,9 @@ record StandingConsumer(
     Consumer<Boolean> finish =
         mayExist -> {
           if (mayExist) {
-            long later = round.nowMillis + WorkflowTimings.FAILED_MOVE_MILLIS;
-            round.setAsideIfRoom(run.awaitingRetry(run.failures(), later));
+            round.setAsideIfRoom(run);
+            // Only this revision skips it, so the next one looks at once.
+            round.afterCommit(() -> round.skipped.add(run.series().name()));
           }
           round.finish(0);
         };

@@ -72,7 +72,7 @@ public final class Simulation {
     this.injector = new FaultInjector(fleet, clients);
     this.finalStateCheck = new FinalStateCheck(fleet);
     this.largeChannel = new LargeChannel(fleet, clients);
-    this.triggers = new TriggerLoad(fleet, clients);
+    this.triggers = new TriggerLoad(fleet, clients, services);
     this.dossiers = new DossierLoad(fleet, clients, services);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
@@ -153,6 +153,7 @@ public final class Simulation {
     var moved = clientLoad.movedTo(restored, newClients);
     finish.accept(fleet.shape.reshards() ? () -> reshard(newClients) : () -> {});
     finish.accept(() -> dossiers.closeAt(newClients));
+    finish.accept(() -> triggers.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
       newCheck.check(false);

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client with a consumer, an expiry and a schedule, which it feeds, pauses and resumes during the
@@ -41,9 +42,10 @@ public final class TriggerLoad {
   private final Clients clients;
   private final SeededRandom random;
   private final boolean takesPart;
+  private final @Nullable SalesLoad sales;
   private int batchesPut;
 
-  public TriggerLoad(SimulatedCluster fleet, Clients clients) {
+  public TriggerLoad(SimulatedCluster fleet, Clients clients, Services services) {
     this.world = fleet.world;
     this.clients = clients;
     this.random = SeededRandom.of(world);
@@ -51,9 +53,17 @@ public final class TriggerLoad {
     this.takesPart =
         (theme == ClusterShape.Theme.PLAIN || theme == ClusterShape.Theme.RESHARDING)
             && random.chance(SHARE_OF_RUNS);
+    boolean restores = theme == ClusterShape.Theme.BACKUP || theme == ClusterShape.Theme.ARCHIVE;
+    this.sales =
+        takesPart || (restores && random.chance(SHARE_OF_RUNS))
+            ? new SalesLoad(world, clients, random, services)
+            : null;
   }
 
   public void define() {
+    if (sales != null) {
+      sales.open();
+    }
     if (takesPart) {
       clients.<Admin.Deployed>expectSuccess(
           "a deploy",
@@ -85,7 +95,16 @@ public final class TriggerLoad {
         name, (lane, then) -> lane.triggers().define(name, json, then), _ -> {});
   }
 
+  public void closeAt(Clients restored) {
+    if (sales != null) {
+      sales.closeAt(restored);
+    }
+  }
+
   public void useWithin(int millis) {
+    if (sales != null) {
+      sales.useWithin(millis);
+    }
     if (takesPart) {
       for (int batch = 0; batch < BATCHES; batch++) {
         int first = batch * BATCH_SIZE;

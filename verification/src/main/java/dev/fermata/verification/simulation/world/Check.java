@@ -18,6 +18,10 @@ public enum Check {
   INDEX,
   /** The notice of an ending has one key, and so has a call that is retried by hand. */
   ONE_KEY,
+  /**
+   * A trigger makes each deed once for a tuple or a time, and commits only what its deeds bear out.
+   */
+  ONE_DEED,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
   /**

@@ -75,6 +75,8 @@ public enum CoveragePoint {
   SPLIT_BY_ITSELF,
   /** A consumer, an expiry and a schedule have done all their work. */
   TRIGGERS_DONE,
+  SALES_DONE,
+  PAUSED_ATTEMPT,
   END_NOTICE,
   RETRIED_BY_HAND,
   CHILD_ID_TAKEN,

@@ -1,0 +1,67 @@
+package dev.fermata.verification.simulation.load;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport;
+import dev.fermata.verification.simulation.programs.Sales;
+import dev.fermata.verification.simulation.world.Check;
+import dev.fermata.verification.simulation.world.SeededRandom;
+import dev.fermata.verification.simulation.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The service of the {@link Sales}. It counts deeds for each sale and each payday, whichever
+ * workflow or cluster sends them.
+ */
+final class Till {
+  private final World world;
+  private final SeededRandom random;
+
+  /** The key under which each deed was made, by its operation and request. */
+  private final Map<String, String> made = new HashMap<>();
+
+  private final Map<String, Set<String>> senders = new HashMap<>();
+
+  Till(World world, SeededRandom random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  CallTransport.Result serve(CallTransport.Post post) {
+    if (post.operation().equals("ask")) {
+      return respond(200);
+    }
+    var deed = post.operation() + " " + post.body().toStringUtf8();
+    var workflows = senders.computeIfAbsent(deed, _ -> new TreeSet<>());
+    if (workflows.add(post.workflow()) && workflows.size() > SalesLoad.ATTEMPTS) {
+      world.fail(
+          Check.ONE_DEED, "%s came from more than all attempts: %s".formatted(deed, workflows));
+    }
+    if (random.chance(0.2)) {
+      return respond(429);
+    }
+    var key = made.putIfAbsent(deed, post.idempotencyKey());
+    if (key != null && (post.once() || !key.equals(post.idempotencyKey()))) {
+      world.fail(Check.ONE_DEED, "%s was made again by %s".formatted(deed, post.workflow()));
+    }
+    return respond(random.chance(0.2) ? 504 : 200);
+  }
+
+  boolean isPaid(int sale) {
+    var request = " {\"number\":" + sale + "}";
+    return (made.containsKey("wire" + request) || made.containsKey("charge" + request))
+        && !made.containsKey("refund" + request);
+  }
+
+  /** A restored cluster makes those attempts again that its backup lacks. */
+  void forgetAttempts() {
+    senders.clear();
+  }
+
+  private CallTransport.Result respond(int status) {
+    return new CallTransport.Responded(
+        status, ByteString.copyFromUtf8("{\"yes\":" + random.chance(0.5) + "}"));
+  }
+}
