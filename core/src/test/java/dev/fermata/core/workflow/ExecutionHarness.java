@@ -225,7 +225,7 @@ final class ExecutionHarness {
     }
   }
 
-  private void deliver(Answer answer) {
+  void deliver(Answer answer) {
     open.remove(answer.getCall());
     answers.putIfAbsent(answer.getCall(), answer);
     execution.answer(answer);

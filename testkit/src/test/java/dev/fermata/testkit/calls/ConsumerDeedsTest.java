@@ -9,8 +9,14 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.home.state.DeedHistory;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.TriggerRun;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,6 +243,54 @@ class ConsumerDeedsTest {
     resumeAfterRetention();
 
     assertThat(bank.keys()).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  /** The state is written as before format 10, with a short hash of the key and no more. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "c#second"})
+  void aRetryThatAnEarlierReleaseHasListedOrStartedKnowsItsOnceDeed(String started) {
+    bank.respond(200, 400);
+    cluster.latencyMillis = 10_000;
+    consume("wire");
+    bank.setPaused("c", true);
+    cluster.pass(ofMinutes(1));
+
+    var client = cluster.lane().clientService();
+    var states = List.of(Patterns.everyKeyOf("fermata.triggers.state"));
+    Snapshots.Reading read = cluster.done(then -> client.read(states, 1, null, then));
+    bank.put("clock", "others", "{}", 1);
+    long now = cluster.status("clock").getStartedWallMillis();
+    var sent = SentKeys.newBuilder();
+    sent.addKeysBuilder().setHash(bank.keys().getFirst().hashCode()).setWallMillis(now);
+    var old =
+        read.results()
+            .getFirst()
+            .getFirst()
+            .getTuple()
+            .toStringUtf8()
+            .replaceAll("\"(channel|namespace)\":\"\\w+\",|,\"trustedIn\":\"\\w+\"", "")
+            .replaceAll(
+                "(?<=\"sentKeys\":\")[^\"]+",
+                Base64.getEncoder().encodeToString(sent.build().toByteArray()))
+            .replace("\"id\":\"\"", "\"id\":\"" + started + "\"");
+    var where = "\"channel\":\"fermata.triggers.state\",\"key\":\"c\"";
+    var swap = "{\"take\":[{%s}],\"put\":[{%s,\"tuple\":%s}]}".formatted(where, where, old);
+    cluster.<Status>done(then -> client.transact("swap", ByteString.copyFromUtf8(swap), then));
+    if (!started.isEmpty()) {
+      var job = ByteString.copyFromUtf8("{\"id\":\"o1\"}");
+      var take = Patterns.exactly(Limits.channel("jobs", ""), job);
+      var run =
+          TriggerRun.newBuilder()
+              .setSeries(cluster.arrivals.getFirst().post().workflow())
+              .setSentKeys(sent)
+              .build();
+      cluster.<Status>done(then -> client.startRun("c", started, "wire", job, take, run, then));
+    }
+    bank.setPaused("c", false);
+    cluster.pass(ofMinutes(1));
+
+    assertThat(operations()).containsOnlyOnce("wire");
+    assertThat(bank.paused().getPaused().getReason()).isEqualTo("already-sent");
   }
 
   private String setAsideAndPause(String job) {

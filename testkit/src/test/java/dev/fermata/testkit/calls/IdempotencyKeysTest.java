@@ -22,6 +22,17 @@ class IdempotencyKeysTest {
   private final ScriptedCluster cluster = bank.cluster;
 
   @Test
+  void aKeyExpiresThoughTheClockIsSetBack() {
+    bank.respond(504);
+    bank.start("w", "pay", "o1", "brief");
+    cluster.pass(ofSeconds(5));
+    cluster.jumpClock(ofMinutes(-60));
+    cluster.pass(ofSeconds(80));
+
+    assertThat(cluster.status("w").getPaused().getReason()).isEqualTo("key-expired");
+  }
+
+  @Test
   void aResumeSendsOnlyTheExpiredDeedThatItsPauseHasNamed() {
     bank.respond(504);
     bank.start("w", "payTwo", "o1", "brief");

@@ -147,6 +147,10 @@ final class ScriptedCluster {
     logs.forEach(each -> each.onProposal(observer));
   }
 
+  void jumpClock(Duration by) {
+    node.loops().forEach(loop -> loop.jumpWallClock(by.toMillis()));
+  }
+
   void failOver() {
     logs.forEach(SoloLogs::failOver);
   }

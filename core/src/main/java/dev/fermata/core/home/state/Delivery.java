@@ -271,7 +271,7 @@ final class Delivery {
     invariant(stage == Stage.SENDING, "%s: a call that is %s gets a sender", workflow, stage);
     owner = grant.sender();
     nonce = grant.nonce();
-    past = past.sentAt(grant.wallMillis(), intent);
+    past = past.sentBy(grant, intent);
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 

@@ -59,9 +59,11 @@ record PastSends(DeliveryState state, long firstWallMillis) {
         || (mayHaveArrived() && intent.getKind() == Intent.Kind.KEYED);
   }
 
-  boolean hasKeyExpired(Intent intent, long wallMillis) {
-    return firstWallMillis != 0
-        && wallMillis - firstWallMillis >= Retries.keyLifetimeMillis(intent);
+  boolean hasKeyExpired(Intent intent, Grant grant) {
+    long byClocks = firstWallMillis == 0 ? 0 : grant.wallMillis() - firstWallMillis;
+    long first = grant.agesByShardTime() ? state.getFirstSentAt() : 0;
+    long byShard = first == 0 ? 0 : grant.time() - first;
+    return Math.max(byClocks, byShard) >= Retries.keyLifetimeMillis(intent);
   }
 
   /**
@@ -70,6 +72,14 @@ record PastSends(DeliveryState state, long firstWallMillis) {
    */
   boolean isInDoubt() {
     return state.getMadeBefore() || (mayHaveArrived() && firstWallMillis != 0);
+  }
+
+  PastSends sentBy(Grant grant, Intent intent) {
+    var sent = sentAt(grant.wallMillis(), intent);
+    boolean ages = intent.getKind() == Intent.Kind.KEYED && !intent.getQuestion();
+    return !ages || (state.getFirstSentAt() != 0 && reliesOnKey(intent))
+        ? sent
+        : sent.with(state.toBuilder().setFirstSentAt(grant.time()));
   }
 
   PastSends sentAt(long wallMillis, Intent intent) {
@@ -96,7 +106,7 @@ record PastSends(DeliveryState state, long firstWallMillis) {
   /** An operator has begun the key's lifetime anew. */
   PastSends renewed() {
     var renewed = state.toBuilder().setOutcomeUnknown(mayHaveArrived() || isInDoubt());
-    renewed.clearMadeBefore().clearWithdrawnBefore();
+    renewed.clearFirstSentAt().clearMadeBefore().clearWithdrawnBefore();
     return new PastSends(renewed.clearInProgressSince().clearSentByEarlierRun().build(), 0);
   }
 

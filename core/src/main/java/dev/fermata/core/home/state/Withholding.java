@@ -47,7 +47,7 @@ public final class Withholding {
     return isDeed(intent)
         && switch (causeOf(intent, past)) {
           case OUT_OF_TURN, ALREADY_SENT -> true;
-          case KEY_EXPIRED -> past.hasKeyExpired(intent, grant.wallMillis());
+          case KEY_EXPIRED -> past.hasKeyExpired(intent, grant);
           case FROM_BACKUP -> grant.mark().covers(intent) && !intent.getDetached();
         };
   }

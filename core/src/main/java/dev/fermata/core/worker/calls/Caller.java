@@ -194,7 +194,11 @@ public final class Caller {
   private void reclaim(Reclaim.Builder reclaim) {
     var workflow = reclaim.getWorkflow();
     long nonce = loop.random().nextLong() | 1;
-    reclaim.setNewOwner(router.self()).setNonce(nonce).setWallMillis(loop.wallMillis());
+    reclaim
+        .setAgesByShardTime(true)
+        .setNewOwner(router.self())
+        .setNonce(nonce)
+        .setWallMillis(loop.wallMillis());
     askForCalls(
         workflow,
         HomeRequest.newBuilder().setReclaim(reclaim),

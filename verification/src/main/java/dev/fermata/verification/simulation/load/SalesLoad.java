@@ -79,7 +79,6 @@ final class SalesLoad {
 
   /** Lets a restored cluster's triggers run unasked for a while, and then ends all their work. */
   void closeAt(Clients restored) {
-    till.forgetAttempts();
     restored.later("the restored triggers", WATCH_RESTORED_MILLIS, () -> deleteAll(restored));
   }
 
@@ -129,8 +128,7 @@ final class SalesLoad {
           if (outcome instanceof Outcome.Done<Page>(var page)) {
             for (var run : page.workflows()) {
               world.reach(CoveragePoint.PAUSED_ATTEMPT);
-              clients.<Status>ask(
-                  (lane, then) -> lane.clientService().cancel(run.getWorkflow(), then), _ -> {});
+              cancel(clients, run);
             }
           }
         });
@@ -151,8 +149,32 @@ final class SalesLoad {
   private static void deleteAll(Clients clients) {
     for (var name : TRIGGERS) {
       clients.<Json>expectSuccess(
-          name, (lane, then) -> lane.triggers().delete(name, then), _ -> {});
+          name, (lane, then) -> lane.triggers().delete(name, then), _ -> cancelAll(clients, name));
     }
+  }
+
+  /** A restored cluster has runs that wait for a person. */
+  private static void cancelAll(Clients clients, String trigger) {
+    var all =
+        Browse.newBuilder()
+            .setType(trigger.equals("seller") ? "sellOnce" : "payWage")
+            .setState(Browse.State.RUNNING)
+            .setLimit(SALES)
+            .build();
+    clients.<Page>expectSuccess(
+        "the runs of " + trigger,
+        (lane, then) -> lane.inspector().list(all, then),
+        page -> {
+          page.workflows().forEach(run -> cancel(clients, run));
+          if (!page.workflows().isEmpty() || !page.silent().isEmpty()) {
+            clients.later("the runs of " + trigger, POLL_MILLIS, () -> cancelAll(clients, trigger));
+          }
+        });
+  }
+
+  private static void cancel(Clients clients, Status run) {
+    clients.<Status>ask(
+        (lane, then) -> lane.clientService().cancel(run.getWorkflow(), then), _ -> {});
   }
 
   /**

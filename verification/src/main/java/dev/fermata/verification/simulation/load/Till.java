@@ -34,13 +34,14 @@ final class Till {
       return respond(200);
     }
     var deed = post.operation() + " " + post.body().toStringUtf8();
+    if (random.chance(0.2)) {
+      return respond(429);
+    }
+    // A delete forgets the attempts that have done nothing, so only the others are counted.
     var workflows = senders.computeIfAbsent(deed, _ -> new TreeSet<>());
     if (workflows.add(post.workflow()) && workflows.size() > SalesLoad.ATTEMPTS) {
       world.fail(
           Check.ONE_DEED, "%s came from more than all attempts: %s".formatted(deed, workflows));
-    }
-    if (random.chance(0.2)) {
-      return respond(429);
     }
     var key = made.putIfAbsent(deed, post.idempotencyKey());
     if (key != null && (post.once() || !key.equals(post.idempotencyKey()))) {
@@ -53,11 +54,6 @@ final class Till {
     var request = " {\"number\":" + sale + "}";
     return (made.containsKey("wire" + request) || made.containsKey("charge" + request))
         && !made.containsKey("refund" + request);
-  }
-
-  /** A restored cluster makes those attempts again that its backup lacks. */
-  void forgetAttempts() {
-    senders.clear();
   }
 
   private CallTransport.Result respond(int status) {
