@@ -1,5 +1,7 @@
 package dev.fermata.verification.simulation.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
@@ -136,7 +138,7 @@ final class SalesLoad {
 
   private void judge(Row closed) {
     var sale = Json.parse(closed.getTuple());
-    int number = ((Json.Decimal) sale.at(List.of("number"))).value().intValue();
+    int number = ((Json.Decimal) requireNonNull(sale.at(List.of("number")))).value().intValue();
     boolean saysPaid = sale.at(List.of("paid")) == Json.Literal.TRUE;
     if (closed.getCount() > 1 || saysPaid != till.isPaid(number)) {
       world.fail(
