@@ -7,8 +7,8 @@ import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,8 +21,11 @@ final class AppendNotes implements LeaderTask {
   private final WorkflowTable workflows;
   private final TriggerRuns triggers;
 
-  /** The latest commit of each restored workflow that waits for the triggers' channels. */
-  private Map<String, Consumer<Set<String>>> waiting = new LinkedHashMap<>();
+  /**
+   * The commits of restored workflows that wait for the triggers' channels. A workflow may have one
+   * from each worker, and each must be answered.
+   */
+  private List<Consumer<Set<String>>> waiting = new ArrayList<>();
 
   private boolean reading;
   private boolean closed;
@@ -41,8 +44,7 @@ final class AppendNotes implements LeaderTask {
     }
     boolean binds = workflow.needsDeedsBound();
     if (workflows.restores().marks(workflow) && channelsPutOn(append).findAny().isPresent()) {
-      waiting.put(
-          workflow.id(),
+      waiting.add(
           sources -> {
             boolean feeds = channelsPutOn(append).anyMatch(sources::contains);
             next.serve(noted(request, binds, feeds), reply);
@@ -63,15 +65,15 @@ final class AppendNotes implements LeaderTask {
       return;
     }
     var askers = waiting;
-    waiting = new LinkedHashMap<>();
+    waiting = new ArrayList<>();
     reading = true;
     triggers.readSources(
         sources -> {
           reading = false;
           if (sources.isEmpty()) {
-            askers.forEach(waiting::putIfAbsent);
+            waiting.addAll(0, askers);
           } else if (!closed) {
-            askers.values().forEach(asker -> asker.accept(sources.get()));
+            askers.forEach(asker -> asker.accept(sources.get()));
             tick();
           }
         });
