@@ -70,6 +70,15 @@ final class Errands {
     glance(flow, errand);
   }
 
+  @Workflow(readOnly = true)
+  public static void report(Flow flow, Errand errand) {
+    glance(flow, errand);
+    flow.sleep(Duration.ofSeconds(errand.seconds()));
+    for (int i = 0; i < 16; i++) {
+      flow.startAfterCommit("reminder", new Errand(600));
+    }
+  }
+
   @Workflow
   public static void harmless(Flow flow, Errand errand) {
     flow.call(QUESTION, order(flow));

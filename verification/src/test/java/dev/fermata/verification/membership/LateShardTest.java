@@ -54,33 +54,62 @@ class LateShardTest {
                 "{\"kind\": \"consumer\", \"channel\": \"orders\", \"type\": \"errand\"}"));
     old.<Json>done(then -> old.fleet.node("n1").lane(0).triggers().define("c" + seed, spec, then));
     old.fleet.scheduler.runFor(5_000);
+    long wanted = delaySealOfShardOne();
+    // The late shard would keep the start of a transaction, which would then commit anew.
+    var id = idAtShardZero();
+    old.<Status>done(then -> old.clients().transact(id, put("orders", "k"), then));
+    old.fleet.scheduler.runFor(1_500);
+    assertThat(runsOf(old)).isOne();
+
+    var promoted = promotedFrom(wanted);
+    promoted.fleet.scheduler.runFor(5_000);
+    assertThat(promoted.rows("orders")).isEmpty();
+    assertThat(runsOf(promoted)).isZero();
+  }
+
+  /** A report ends at its snapshot, which is below a cut that has it as running. */
+  @Test
+  void aCutHasNoChildOfAReportWithoutItsEnding() {
+    var id = idAtShardZero();
+    old.<Status>done(then -> old.submit(id, "report", 60, then));
+    old.fleet.scheduler.runFor(59_000);
+    long wanted = delaySealOfShardOne();
+    old.fleet.scheduler.runFor(1_500);
+    assertThat(runsOf(old)).isEqualTo(16);
+
+    var promoted = promotedFrom(wanted);
+    assertThat(runsOf(promoted)).isOne();
+    assertThat(promoted.status(id).hasEnding()).isFalse();
+  }
+
+  /** Returns the number of the cut that waits for it. */
+  private long delaySealOfShardOne() {
     old.fleet.dropped =
         (_, packet) ->
             packet.getRequest().getArchive().hasSeal() && packet.getGroup() == Groups.ofShard(1);
     old.fleet.scheduler.runFor(600);
-    long wanted = old.archive.latest().getNumber() + 1;
-    // The late shard would keep the start of a transaction, which would then commit anew.
+    return old.archive.latest().getNumber() + 1;
+  }
+
+  private String idAtShardZero() {
     var router = old.fleet.node("n1").lane(0).router();
-    var id =
-        Stream.iterate("t", it -> it + "t")
-            .filter(it -> router.homeOf(it) == 0)
-            .findFirst()
-            .orElseThrow();
-    old.<Status>done(then -> old.clients().transact(id, put("orders", "k"), then));
-    old.fleet.scheduler.runFor(1_500);
-    assertThat(runsOf(old)).isOne();
+    return Stream.iterate("t", it -> it + "t")
+        .filter(it -> router.homeOf(it) == 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Region promotedFrom(long cut) {
     old.fleet.dropped = (_, _) -> false;
     old.awaitCuts();
 
     var promoted = Region.standby(2, outside);
-    var promotion = new Promotion(old.archive.cut(wanted), "");
+    var promotion = new Promotion(old.archive.cut(cut), "");
     promoted.fleet.<Boolean>await(
         then ->
             promoted.loader.restore(
                 promotion.last(), promotion.closing(), () -> then.accept(true)));
-    promoted.fleet.scheduler.runFor(5_000);
-    assertThat(promoted.rows("orders")).isEmpty();
-    assertThat(runsOf(promoted)).isZero();
+    return promoted;
   }
 
   private static long runsOf(Region region) {

@@ -15,6 +15,7 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
@@ -81,6 +82,8 @@ final class ChildStarter implements LeaderTask {
 
   /** The last of the active workflows that the scan has read; null between scans. */
   private @Nullable Due cursor;
+
+  private boolean closed;
 
   ChildStarter(
       WorkflowTable workflows,
@@ -168,17 +171,22 @@ final class ChildStarter implements LeaderTask {
         new Starts(parent.id(), type, restored, bytes, children.iterator(), new LinkedHashMap<>());
     bytesByType.merge(type, bytes, Long::sum);
     starting.put(parent.id(), starts);
-    sendMore(starts);
+    positions.nextBatched(afterTheEnding -> sendMore(starts, afterTheEnding));
   }
 
   @Override
   public void close() {
     starting.values().forEach(starts -> starts.open.values().forEach(PendingRequest::cancel));
+    closed = true;
   }
 
-  private void sendMore(Starts starts) {
-    while (starts.open.size() < WINDOW && starts.unsent.hasNext()) {
-      send(starts, starts.unsent.next());
+  /**
+   * @param promisedAt was taken after the parent's ending was applied, so a backup above it has
+   *     that ending. The ending's own position will not do, since a report's is its old snapshot
+   */
+  private void sendMore(Starts starts, Position promisedAt) {
+    while (!closed && starts.open.size() < WINDOW && starts.unsent.hasNext()) {
+      send(starts, starts.unsent.next().toBuilder().setPromisedAt(promisedAt).build());
     }
   }
 
@@ -210,7 +218,7 @@ final class ChildStarter implements LeaderTask {
 
   private void onStarted(Starts starts, Start child) {
     starts.open.remove(child.getSecret());
-    sendMore(starts);
+    sendMore(starts, child.getPromisedAt());
     if (starts.open.isEmpty()) {
       tickOff(starts.parent);
     }
