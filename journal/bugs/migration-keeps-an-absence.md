@@ -21,5 +21,5 @@ Now each pick from a shared channel is tried.
 
 ## Cost
 
-Such a migration rewinds, so it can end in a conflict. A read-only workflow that has made a call keeps its snapshot and its old matches, as it does its counts.
+Such a migration rewinds, so it can end in a conflict. A read-only workflow that has made a call is refused instead ([917](917-migrated-report-misses-tuples.md)).
 If the old constructor hid a tuple that matches without it, the migration is refused. That is safe, but its message calls the tuple malformed.

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Migrates one workflow by optimistic concurrency: it reads the history, checks it against the new
  * program, and changes the program by a compare-and-set on the revision that it read. Any append in
- * between makes it start again. An answer in between does not, since the new program finds it in
- * the call table.
+ * between makes it start again. So does a message or a success, which the new program may be unable
+ * to read.
  *
  * <p>Invariant: a workflow changes its program only at the very revision whose history was checked
  * against that program.
@@ -203,6 +203,7 @@ final class Migration {
           Migrate.newBuilder()
               .setWorkflow(id)
               .setRevision(found.getMigrationFacts().getRevision())
+              .setUnseenValues(found.getMigrationFacts().getUnseenValues())
               .setProgram(program.hash())
               .setOnEnd(program.onEnd(found.getStatus().getType()))
               .setEncoding(Encoder.VERSION)
@@ -234,6 +235,7 @@ final class Migration {
           if (response.getMigrated() && pieces.hasNext()) {
             var rest = MigrationVerdict.newBuilder().setUntil(piece.getAt());
             rest.setMessages(migrate.getVerdict().getMessages());
+            migrate.clearUnseenValues(); // The new program has checked any post since.
             send(migrate.setRevision(migrate.getRevision() + 1).setVerdict(rest), pieces);
           } else {
             onApplied(migrate.getProgram(), response);

@@ -290,6 +290,10 @@ public final class Program {
     }
   }
 
+  AnswerTypes answerTypes() {
+    return new AnswerTypes(code == null ? List.of() : code.hostCalls(), records.keySet());
+  }
+
   /**
    * Returns why a success cannot be read as the program's record of this name, or empty. A message
    * is read as its mailbox's record.

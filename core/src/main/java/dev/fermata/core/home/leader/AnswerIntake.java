@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proposes the answers of outside calls to the log. It also forwards them to the worker
  * speculatively, before the log has applied them, unless they are likely to be rejected.
+ *
+ * <p>Invariant: a post is recorded only while its workflow has the program that checked it.
  */
 final class AnswerIntake {
   private final WorkflowTable workflows;
@@ -76,6 +78,13 @@ final class AnswerIntake {
         });
   }
 
+  /** Whether the workflow has been migrated since this post was checked. */
+  static boolean isOutdated(Input post, WorkflowState workflow) {
+    return !post.getProgram().isEmpty()
+        && !workflow.hasEnded()
+        && !post.getProgram().equals(workflow.start().getProgram());
+  }
+
   private boolean namesKnownCall(Input input) {
     var workflow = workflows.find(input.getWorkflow());
     return workflow != null
@@ -90,10 +99,14 @@ final class AnswerIntake {
   private void recordIfReadable(Input input, Consumer<HomeResponse> reply) {
     var workflow = Objects.requireNonNull(workflows.find(input.getWorkflow()));
     var answer = input.getAnswers(0);
-    boolean checked = input.getPosted() && answer.getKind() == Answer.Kind.VALUE;
-    var type = checked ? workflow.calls().answerType(answer.getCall()) : "";
-    if (type.isEmpty()) {
+    if (!input.getPosted() || answer.getKind() != Answer.Kind.VALUE) {
       record(input, reply);
+      return;
+    }
+    var post = input.toBuilder().setProgram(workflow.start().getProgram()).build();
+    var type = workflow.calls().answerType(answer.getCall());
+    if (type.isEmpty()) {
+      recordPost(post, reply);
       return;
     }
     check(
@@ -102,7 +115,7 @@ final class AnswerIntake {
         answer,
         problem -> {
           if (problem.isEmpty()) {
-            record(input, reply);
+            recordPost(post, reply);
           } else {
             var refusal = HomeResponse.newBuilder().setUnreadable(problem.get()).build();
             homeLog.confirm(() -> reply.accept(refusal));
@@ -125,6 +138,18 @@ final class AnswerIntake {
 
   void close() {
     closed = true;
+  }
+
+  private void recordPost(Input post, Consumer<HomeResponse> reply) {
+    record(
+        post,
+        response -> {
+          if (response.getUnchecked()) {
+            homeLog.confirm(() -> serve(post, reply));
+          } else {
+            reply.accept(response);
+          }
+        });
   }
 
   private void record(Input input, Consumer<HomeResponse> reply) {
@@ -161,7 +186,7 @@ final class AnswerIntake {
 
   private List<Answer> likelyToBeRecorded(WorkflowState workflow, Input input) {
     var likely = new ArrayList<Answer>();
-    if (workflow.isOpen() && !cancelling.contains(workflow.id())) {
+    if (workflow.isOpen() && !cancelling.contains(workflow.id()) && !isOutdated(input, workflow)) {
       for (var answer : input.getAnswersList()) {
         if (answer.getKind() != Answer.Kind.ACCEPTED
             && !answer.hasAttempt()

@@ -380,6 +380,9 @@ public final class Home {
   }
 
   private HomeResponse record(WorkflowState workflow, Input input) {
+    if (AnswerIntake.isOutdated(input, workflow)) {
+      return HomeResponse.newBuilder().setUnchecked(true).build();
+    }
     var receipt =
         workflow.record(input, time, repeat -> workflows.keepReceiptOfRepeat(workflow, repeat));
     boolean same =

@@ -193,6 +193,9 @@ final class CallEntry {
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
     call.getInvitesList().forEach(facts::addInvites);
+    if (call.hasBusinessKey()) {
+      facts.setBusinessKey(call.getBusinessKey());
+    }
     entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
     entry.question = call.getQuestion();
     entry.prepare = call.hasPrepare() ? call.getPrepare() : null;
@@ -225,6 +228,10 @@ final class CallEntry {
     }
     if (facts.getInvitesCount() > 0) {
       stored.addAllInvites(facts.getInvitesList());
+    }
+    // A call that has succeeded is never sent again.
+    if (facts.hasBusinessKey() && (answer == null || answer.getKind() != Answer.Kind.VALUE)) {
+      stored.setBusinessKey(facts.getBusinessKey());
     }
     if (facts.hasAfter()) {
       stored.setAfter(facts.getAfter());

@@ -32,6 +32,16 @@ record CallMigration(CallTable table, long time) {
     return calls;
   }
 
+  static int unseenValues(CallTable table) {
+    return (int) table.answers.unseen().stream().filter(CallEntry::hasServicesValue).count();
+  }
+
+  /** Whether it has checked all messages and answers. Neither of those raises the revision. */
+  boolean isCheckedBy(Migrate migrate) {
+    return migrate.getVerdict().getMessages() == table.answers.messages().size()
+        && (!migrate.hasUnseenValues() || migrate.getUnseenValues() == unseenValues(table));
+  }
+
   /** Stores what the new program changes, and gives up the calls that it does not make. */
   void apply(Migrate migrate) {
     var verdict = migrate.getVerdict();
@@ -45,6 +55,7 @@ record CallMigration(CallTable table, long time) {
     verdict.getFactsList().forEach(table::setFacts);
     verdict.getDroppedCallsList().forEach(this::drop);
     adopt(verdict.getAwaitedList());
+    verdict.getDeclaredList().forEach(this::setAnswerType);
     verdict.getNewTermsList().forEach(this::setTerms);
   }
 
@@ -73,6 +84,14 @@ record CallMigration(CallTable table, long time) {
         entry.delivery.adopt(byCall.get(entry.call));
         table.changed(entry);
       }
+    }
+  }
+
+  private void setAnswerType(Intent declared) {
+    var entry = table.find(declared.getCall());
+    if (entry != null && entry.delivery != null && entry.isOpen()) {
+      entry.delivery.setAnswerType(declared.getAnswerType());
+      table.changed(entry);
     }
   }
 

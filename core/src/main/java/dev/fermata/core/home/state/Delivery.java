@@ -146,7 +146,11 @@ final class Delivery {
     return intent.getAnswerType();
   }
 
-  /** If the new program is not known to wait for the call, its replies are no longer checked. */
+  void setAnswerType(String type) {
+    intent = intent.toBuilder().setAnswerType(type).build();
+  }
+
+  /** Drops the old program's answer type even if the new one is not known to wait for the call. */
   void adopt(@Nullable Intent awaited) {
     var changed = intent.toBuilder().clearAnswerType();
     intent =

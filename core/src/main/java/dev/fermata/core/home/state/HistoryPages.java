@@ -57,6 +57,7 @@ public final class HistoryPages {
       extracted
           .getMigrationFactsBuilder()
           .setRevision(workflow.revision())
+          .setUnseenValues(CallMigration.unseenValues(workflow.calls()))
           .addAllCalls(CallMigration.openCalls(workflow.calls()));
     }
     if (!workflow.isPurged()) {

@@ -500,7 +500,7 @@ public final class WorkflowState {
     var verdict = migrate.getVerdict();
     if (!(isOpen() || isPaused())
         || migrate.getRevision() != revision
-        || verdict.getMessages() != calls.answers.messages().size()
+        || !new CallMigration(calls, time).isCheckedBy(migrate)
         || verdict.getUntil() > journal.length()) {
       return false;
     }

@@ -92,6 +92,11 @@ public final class OwnChannels {
     return staging.net.of(channel, tuple);
   }
 
+  /** The same for all tuples that match. */
+  public long staged(Pattern pattern) {
+    return staging.net.of(pattern);
+  }
+
   /** The staged change, less the puts of other branches that this pick's claim must do without. */
   public long stagedForGood(Observer observer, ChannelId channel, SeenCopies pick) {
     long puts = staging.droppablePuts(observer::isWithin, channel, pick.getTuple());

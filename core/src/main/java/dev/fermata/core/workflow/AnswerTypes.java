@@ -1,0 +1,53 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.api.Operation;
+import dev.fermata.continuations.loader.HostCall;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The names of the records that a program declares as its operations' answers. An operation goes by
+ * "service/name", or by its record's name if those are no literals.
+ */
+final class AnswerTypes {
+  private final Map<String, Set<String>> byOperation = new TreeMap<>();
+
+  /**
+   * @param records any of these may be the answer of an operation whose class is no literal
+   */
+  AnswerTypes(List<HostCall> calls, Collection<String> records) {
+    for (var call : calls) {
+      if (call.owner().equals(Operation.class.getName())
+          && (call.method().equals("of") || call.method().equals("<init>"))) {
+        var literals = call.literals();
+        if (literals.isEmpty() || !(literals.getLast() instanceof Class<?> answer)) {
+          records.forEach(record -> add(record, record));
+        } else if (literals.size() == 3) {
+          add(literals.get(0) + "/" + literals.get(1), answer.getName());
+        } else {
+          add(answer.getName(), answer.getName());
+        }
+      }
+    }
+  }
+
+  /** Empty if the program declares no such operation. */
+  Set<String> of(String operation) {
+    return byOperation.getOrDefault(operation, Set.of());
+  }
+
+  /** Returns the operation that a deed's label names, or else all. A question has no label. */
+  List<String> operationsFor(String label) {
+    var words = List.of(label.split(" ", 3));
+    var named = words.stream().limit(2).filter(byOperation::containsKey).toList();
+    return named.isEmpty() ? List.copyOf(byOperation.keySet()) : named;
+  }
+
+  private void add(String operation, String record) {
+    byOperation.computeIfAbsent(operation, _ -> new TreeSet<>()).add(record);
+  }
+}

@@ -1,0 +1,32 @@
+# What a migration compares
+
+A model that wrote none of the code found seven ways in which a migration moved a workflow wrongly, none with a fault. They have one cause. The check trusted a replay that did not diverge, but a journal's digests were made to catch a program that differs from itself. They leave out whatever one program cannot change.
+
+**The rule: all that the workflow has been given must be what the new program could have been given, and all that it has sent must be what the new program sends.** So we listed what each input and output rests on, and who checks that.
+
+| What | Rests on | Checked by |
+| --- | --- | --- |
+| A finding | Each want as written | The digest |
+| | How the wants are joined, and the private tuples | `Alternatives` ([910](bugs/910-migration-mixes-join-and-choice.md)) |
+| | The records, for the tuples that it names | `RecordedFinding` |
+| | The records, for those that it does not | `Premises`, which cuts the journal |
+| | The typed patterns and the staged tuples | The claims, or `Premises` where there are none ([912](bugs/912-migration-keeps-a-false-timeout.md), [917](bugs/917-migrated-report-misses-tuples.md)) |
+| An answer | Its record | The replay, or `UnreadAnswers` beyond it ([916](bugs/916-migration-skips-a-cut-off-answer.md)) |
+| | The same, if it comes meanwhile | The compare-and-set ([911](bugs/911-post-races-a-migration.md)) |
+| A deed | Its operation and request | Its key |
+| | Its timeout, retries and notice | `termsOf` |
+| | Its business key | `BusinessKeys` ([915](bugs/915-migration-changes-a-business-key.md), [928](bugs/928-retry-changes-the-key.md)) |
+
+## What lost
+
+**Wider digests.** They would help only journals written from now on, and would refuse each fix that stages another tuple, which is what fixes are for. The old program is replayed anyway, and can tell all that its journal leaves out.
+
+**Cutting the journal at the first changed premise, always.** It is simpler. But where the claims show that the finding still holds, it would turn a harmless fix into a rewind, and behind a deed into a refusal.
+
+## What is left
+
+Beyond the point at which the old program diverges, or if it is too costly to replay, there is nothing to compare premises and keys with. The checks that need only the new program still apply there.
+
+## Why the simulation missed them
+
+Each takes a fix of one particular kind, and the simulation's programs have a few fixed versions. `Versions`, in the test kit's tests, compiles both versions from one text, so that a new kind of fix takes a line to try. The simulation itself has not been taught these.
