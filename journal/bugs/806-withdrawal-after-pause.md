@@ -7,7 +7,7 @@
 **Cause.** The scheduler read the space before it delivered recorded messages.
 
 **Fix.** A choice that has a private alternative first gets the messages, and the answers to calls, that are already recorded. It costs nothing.
-Two branches that race a message against a tuple are not covered, since the space does not say when a tuple came.
+Two branches that race a message against a tuple were not covered at first (947).
 
 **Test.** `RepliesTest.aMessageThatCameDuringAPauseBeatsALaterTuple`.
 

@@ -90,7 +90,7 @@ public final class Conflicts {
         doubt.isOld()
             ? "An earlier run had got %s, but this one has had other calls, reports or waits (%s)."
                 .formatted(reply, where)
-            : "It would get %s, but only an earlier run has had a call or timeout before that (%s)."
+            : "It would get %s, but lacks a call, report or timeout of an earlier run (%s)."
                 .formatted(reply, where));
   }
 

@@ -97,7 +97,7 @@ final class InputOrder {
     if (takeover != null) {
       return new Turn.ToRekey(takeover);
     }
-    var reader = listener(it -> !old.hasAMatchOf(it.waitName) && !hasMail(it));
+    var reader = listener(it -> !old.hasAMatchOf(it.waitName) && !yieldsToMail(it));
     if (reader != null) {
       return reader;
     }
@@ -158,6 +158,9 @@ final class InputOrder {
 
     // If nobody knows of the timeout, or it was another conversation's, the waits listen again.
     transcript.isOnTrack = isSame;
+    if (isSame) {
+      transcript.passedTheHold();
+    }
     var timer = sleeper.awaitedCall();
     int firedAt =
         calls.isDeliverable(timer.getCall()) ? calls.placeOf(timer.getCall()) : Integer.MAX_VALUE;
@@ -221,8 +224,10 @@ final class InputOrder {
     return call == null ? null : new Turn.ToAnswer(Objects.requireNonNull(call.waiter));
   }
 
-  private boolean hasMail(Branch branch) {
-    return branch.waitingFor instanceof Wait.Matching it && interpreter.mailroom().hasMailFor(it);
+  private boolean yieldsToMail(Branch branch) {
+    var mailroom = interpreter.mailroom();
+    return (branch.waitingFor instanceof Wait.Matching it && mailroom.hasMailFor(it))
+        || (mailroom.due() != null && transcript.hasCaughtUp());
   }
 
   private boolean isNewOrSentAgain(ByteString call) {

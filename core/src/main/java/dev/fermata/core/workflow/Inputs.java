@@ -21,7 +21,7 @@ final class Inputs {
 
   private final Interpreter interpreter;
 
-  /** How many matches that do not wait have looked at the space or a mailbox. */
+  /** How many matches that do not wait have read the space. */
   long looks;
 
   boolean hasReadTheClock;
@@ -91,6 +91,13 @@ final class Inputs {
     return timers;
   }
 
+  /**
+   * Whether an answer's rival could be there at once after a rewind: a reply, or a past deadline.
+   */
+  boolean isInARace() {
+    return anyListens() || (timers > 0 && hasReadTheClock);
+  }
+
   boolean anyListens() {
     return listeners != 0;
   }
@@ -109,12 +116,6 @@ final class Inputs {
     var envelope = message.getEnvelope();
     var line = now(Line.Kind.MESSAGE).setCall(message.getCall());
     return line.setSubject(envelope.getMailbox() + "/" + envelope.getId()).build();
-  }
-
-  /** The line that the message would have if this match of a branch did wait. */
-  Line ofMessage(Answer message, Branch branch, Wait.Matching match) {
-    long all = listeners + Keys.mix(nameOf(match), contextOf(branch));
-    return ofMessage(message).toBuilder().setListeners(all).build();
   }
 
   /** Must be called before the finding's takes are staged. */
@@ -203,7 +204,7 @@ final class Inputs {
   }
 
   /** Whether the workflow's id is a word of the pattern's key, or a text that it compares with. */
-  private boolean namesTheWorkflow(Pattern pattern) {
+  boolean namesTheWorkflow(Pattern pattern) {
     var id = Namespace.localName(interpreter.start().getWorkflow());
     var key = " " + pattern.getChannel().getKey() + " ";
     for (int at = key.indexOf(id); at > 0; at = key.indexOf(id, at + 1)) {
@@ -229,7 +230,7 @@ final class Inputs {
   }
 
   /** It leaves out timeouts, and the numbers of private channels and branches, which may shift. */
-  private static long nameOf(Wait wait) {
+  static long nameOf(Wait wait) {
     long name = wait.verb().getNumber();
     if (wait instanceof Wait.Matching match) {
       for (int i = 0; i < match.wants().size(); i++) {

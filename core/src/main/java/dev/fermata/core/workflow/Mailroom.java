@@ -93,8 +93,9 @@ final class Mailroom {
 
   /** Whether a message for one of the match's mailboxes has been recorded, but not delivered. */
   boolean hasMailFor(Wait.Matching match) {
-    return match.wants().stream()
-        .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
+    return match.hasMailbox()
+        && match.wants().stream()
+            .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
   }
 
   /** Follows the event that records this. */
@@ -148,10 +149,17 @@ final class Mailroom {
   /** Tells the home how many messages of each mailbox the run has taken. */
   void drainInto(Progress.Builder progress) {
     for (var mailbox : calls.mailboxes()) {
-      long waiting = interpreter.channels().privateCopies(patternOf(mailbox));
-      int taken = (int) (deliveredTo(mailbox) - waiting);
-      progress.addTakenBuilder().setMailbox(mailbox).setMessages(taken);
+      progress.addTakenBuilder().setMailbox(mailbox).setMessages(takenFrom(mailbox));
     }
+  }
+
+  boolean hasTaken(ByteString message) {
+    var envelope = Objects.requireNonNull(calls.answerTo(message)).getEnvelope();
+    return envelope.getNumber() < takenFrom(envelope.getMailbox());
+  }
+
+  private int takenFrom(String mailbox) {
+    return (int) (deliveredTo(mailbox) - interpreter.channels().privateCopies(patternOf(mailbox)));
   }
 
   Saved save() {

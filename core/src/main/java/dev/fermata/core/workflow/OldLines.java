@@ -33,6 +33,7 @@ final class OldLines {
   private final Map<Long, Long> copies = new HashMap<>(0);
   private final Map<Long, Long> replyCopies = new HashMap<>(0);
   private int replies;
+  private int binding;
   private int toldTimeouts;
 
   /**
@@ -85,13 +86,17 @@ final class OldLines {
   }
 
   boolean isReply(Line line) {
-    return line.getKind() == Line.Kind.MESSAGE
+    return (line.getKind() == Line.Kind.MESSAGE && !line.getUnread())
         || line.getPicksList().stream().anyMatch(it -> it.getTaken() > 0 && isReply(it));
   }
 
   /** A match that has turned false binds nobody. */
   boolean isBinding(Line line) {
     return line.getKind() == Line.Kind.TIMER || (isReply(line) && !line.getTurnedFalse());
+  }
+
+  boolean areAllHints() {
+    return binding == 0;
   }
 
   boolean hasReplies() {
@@ -180,6 +185,7 @@ final class OldLines {
     }
 
     toldTimeouts += line.getTold() && isTimeout(line) ? sign : 0;
+    binding += isBinding(line) ? sign : 0;
     replies += isReply(line) ? sign : 0;
     for (var pick : line.getPicksList()) {
       add(copies, pick.getTuple(), sign * pick.getTaken());

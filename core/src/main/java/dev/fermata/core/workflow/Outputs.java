@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outputs {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
-  record Saved(long hash, long[] asked, int listenedAfter, long[] silent) {}
+  record Saved(long hash, long reports, long[] asked, int listenedAfter, long[] silent) {}
 
   private final KnownCalls calls;
   private final ByteString secret;
@@ -34,6 +34,7 @@ final class Outputs {
   private final Set<Long> excused = new LinkedHashSet<>(0);
 
   private long hash;
+  private long reports;
 
   /** How many of the calls that ask have been followed by a wait that could hear a reply. */
   private int listenedAfter;
@@ -46,7 +47,7 @@ final class Outputs {
     this.secret = secret;
   }
 
-  /** A sum, since what a run says between two inputs has no order. */
+  /** A sum, since only the calls of one branch have an order. */
   long hash() {
     return hash;
   }
@@ -66,7 +67,7 @@ final class Outputs {
 
     asked.add(request);
     excused.remove(request);
-    hash += request;
+    hash += Keys.mix(branch.lastCall, request);
     branch.lastCall = request;
     branch.lastWait = 0;
     return true;
@@ -74,6 +75,12 @@ final class Outputs {
 
   void reported(long change) {
     hash += change;
+    reports += change;
+  }
+
+  /** The part of the {@link #hash} that stems from labels and progress. */
+  long reports() {
+    return reports;
   }
 
   void listened() {
@@ -117,11 +124,12 @@ final class Outputs {
   }
 
   Saved save() {
-    return new Saved(hash, arrayOf(asked), listenedAfter, arrayOf(silent));
+    return new Saved(hash, reports, arrayOf(asked), listenedAfter, arrayOf(silent));
   }
 
   void restore(Saved saved) {
     hash = saved.hash();
+    reports = saved.reports();
     listenedAfter = saved.listenedAfter();
     Arrays.stream(saved.asked()).forEach(asked::add);
     Arrays.stream(saved.silent()).forEach(silent::add);

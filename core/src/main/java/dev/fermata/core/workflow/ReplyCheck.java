@@ -67,22 +67,6 @@ final class ReplyCheck {
     return repeatOrDepart(index, line, null);
   }
 
-  /** Whether a match that does not wait is an old message's own wait, with no time left. */
-  boolean admitsAtOnce(Answer message, Branch branch, Wait.Matching match) {
-    var line = inputs.ofMessage(message, branch, match);
-    if (interpreter.isReplaying()) {
-      return replay(line);
-    }
-    int index =
-        old.find(
-            it ->
-                it.getCall().equals(message.getCall())
-                    && it.getLooks() == line.getLooks()
-                    && it.getOutputs() == line.getOutputs()
-                    && it.getListeners() == line.getListeners());
-    return index >= 0 && repeat(index, line);
-  }
-
   /** Whether a match on the space may end with this finding. */
   boolean admits(Branch branch, Wait.Matching match, Finding finding) {
     if (!Inputs.listens(match)) {
@@ -97,7 +81,7 @@ final class ReplyCheck {
     var earlier = index < 0 ? null : old.get(index);
     if (earlier != null && Inputs.areAlike(earlier, line)) {
       return repeat(index, line);
-    } else if (earlier != null && earlier.getTurnedFalse() && isSpare(earlier, line)) {
+    } else if (earlier != null && earlier.getTurnedFalse() && mayReplace(earlier, line)) {
       return repeat(index, line);
     } else if (old.isReply(line)
         || old.losesAReplyTo(line)
@@ -111,22 +95,14 @@ final class ReplyCheck {
     return add(line);
   }
 
-  /**
-   * A match that does not wait needs no line, but must not take an old reply from its wait. It may
-   * be that wait itself, with no time left.
-   */
+  /** A match that does not wait needs no line, but must not take an old reply from its wait. */
   private boolean admitsALook(Branch branch, Wait.Matching match, Finding finding) {
     inputs.looks++;
-    if (interpreter.isReplaying()) {
-      return !transcript.isNextEventStored() || replay(lineOf(branch, match, finding));
-    } else if (!old.hasReplies()) {
+    if (interpreter.isReplaying() || !old.hasReplies()) {
       return true;
     }
-
     var line = lineOf(branch, match, finding);
-    return !old.losesAReplyTo(line)
-        || repeatOrDepart(
-            old.find(it -> isAt(it, line, branch) && Inputs.areAlike(it, line)), line, branch);
+    return !old.losesAReplyTo(line) || depart(line, branch);
   }
 
   private boolean repeatOrDepart(int index, Line line, @Nullable Branch waiter) {
@@ -182,11 +158,16 @@ final class ReplyCheck {
         && one.getOutputs() == other.getOutputs();
   }
 
-  /** A copy that no wait has taken by the end goes to the last one that timed out. */
-  private boolean isSpare(Line timeout, Line line) {
-    return timeout.getAlternative() == 0
-        && line.getPicksList().stream()
-            .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
+  /** Whether a match that has turned false may have this instead, and its run go on as before. */
+  private boolean mayReplace(Line earlier, Line line) {
+    if (earlier.getAlternative() == 0) {
+      // A copy that no wait has taken by the end goes to the last one that timed out.
+      return line.getPicksList().stream()
+          .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
+    }
+    // What is taken before any output, or is left over at the end, answers no open question.
+    return !old.losesAReplyTo(line)
+        && (line.getOutputs() == 0 || transcript.hadEnded() || !transcript.isBehindFor(line));
   }
 
   private Line lineOf(Branch branch, Wait.Matching match, Finding finding) {

@@ -94,6 +94,8 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private Finding find(Withheld withheld) throws PageWanted {
+    // A guessed reply would bind later runs, or pause this one.
+    channels().pageCache().allowGuesses(!Inputs.listens(match) || !mayHearAReply());
     return channels().match(match.wants(), fit, withheld);
   }
 
@@ -110,6 +112,14 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
     var overlooked = finding.getOverlooks() ? withheld : Withheld.NOTHING;
     branch.blockedOn = channels().blockedOn(finding, match.wants(), overlooked);
     return null;
+  }
+
+  private boolean mayHearAReply() {
+    var old = interpreter.transcript().old();
+    return old.toldTimeouts() > 0
+        || !old.lateChannels().isEmpty()
+        || match.wants().stream()
+            .anyMatch(it -> it.takes() && interpreter.inputs().namesTheWorkflow(it.pattern()));
   }
 
   private OwnChannels channels() {

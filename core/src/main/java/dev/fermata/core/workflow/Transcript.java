@@ -5,6 +5,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.Line;
 import dev.fermata.core.schema.journal.TranscriptHead;
@@ -33,6 +34,8 @@ final class Transcript {
    */
   static final int MAX_SIZE = 60_000;
 
+  private static final int MAX_OVERDUE_WAITS = 256;
+
   private final Interpreter interpreter;
   private final KnownCalls calls;
   private final JournalTail journal;
@@ -47,6 +50,9 @@ final class Transcript {
 
   /** The open calls and timers that no run before the last rewind had made. */
   private final Set<Long> newCalls;
+
+  /** The sums of reports that earlier runs have shown, and that this one has not come to. */
+  private final Set<Long> owedReports = new LinkedHashSet<>(0);
 
   /** Whether the run still follows the old lines, as far as {@link InputOrder} has seen. */
   boolean isOnTrack = true;
@@ -81,6 +87,7 @@ final class Transcript {
     storesLines = head.getPastLines() + head.getOldLines() > 0;
     newCalls = new LinkedHashSet<>(head.getNewCallsList());
     outputs.excused().addAll(head.getExcusedCallsList());
+    owedReports.addAll(head.getOwedReportsList());
     past = new StoredLines(calls, secret, "past lines", head.getPastLines());
     old =
         new OldLines(
@@ -125,11 +132,26 @@ final class Transcript {
     return old.hasReplies() || holdsANewReply();
   }
 
-  /** Whether a new reply may be for a call, or have missed a timeout, that this run has not had. */
+  /**
+   * Whether a new reply may be for a call or report, or have missed a timeout, that this run has
+   * not had.
+   */
   boolean isBehindFor(Line reply) {
     // A tuple that no wait was open for would have gone to one that had timed out, as a spare one.
     boolean isSpare = head.getHadEnded() && reply.getKind() == Line.Kind.MATCH;
-    return (!isSpare && old.toldTimeouts() > 0) || lacksATimeout() || outputs.lacksACall();
+    return (!isSpare && old.toldTimeouts() > 0)
+        || lacksATimeout()
+        || !owedReports.isEmpty()
+        || outputs.lacksACall();
+  }
+
+  boolean hasCaughtUp() {
+    return old.areAllHints() && !isBehindFor(Line.getDefaultInstance());
+  }
+
+  /** Whether the run that got furthest had returned or aborted. */
+  boolean hadEnded() {
+    return head.getHadEnded();
   }
 
   /** A new reply is kept from the waits, since they are to time out again. */
@@ -141,7 +163,14 @@ final class Transcript {
 
   /** Nothing is kept from the branches that listen now. */
   void listen() {
-    if (head.hasHeldAt() && interpreter.inputs().anyListens() && old.toldTimeouts() == 0) {
+    if (interpreter.inputs().anyListens()) {
+      passedTheHold();
+    }
+  }
+
+  /** The run has got as far as a reply that was held back can have been meant for. */
+  void passedTheHold() {
+    if (head.hasHeldAt() && old.toldTimeouts() == 0) {
       head.clearWasListening();
     }
   }
@@ -169,17 +198,41 @@ final class Transcript {
 
   /** Adds the line of an event that is replayed. */
   void replay(Line line) {
-    write(line, isNextEventStored() && toReplay.element().getTold());
+    boolean isTold = false;
+    while (!toReplay.isEmpty() && toReplay.element().getEvent() <= journal.position()) {
+      var stored = toReplay.remove();
+      isTold |= stored.getEvent() == journal.position() && stored.getTold();
+    }
+    write(line, isTold);
   }
 
-  /** Whether the run that first had the event which is replayed next gave it a line. */
-  boolean isNextEventStored() {
-    while (!toReplay.isEmpty() && toReplay.element().getEvent() < journal.position()) {
-      toReplay.remove();
+  /**
+   * Whether a timed wait that has no time left is to wait all the same. Its deadline may have
+   * passed only since an earlier run got what came in time. The decision is an event.
+   */
+  boolean prolongs(Branch branch, Wait.Matching overdue) {
+    var recorded = journal.expected();
+    boolean prolongs =
+        recorded == null
+            ? hadTimeFor(branch, overdue)
+            : recorded.getVerb() == Event.Verb.RENAME
+                && recorded.getBranch() == branch.number()
+                && recorded.getName().isEmpty();
+    if (prolongs) {
+      journal.record(branch, Event.Verb.RENAME, 0, "", Event.getDefaultInstance());
     }
-    return !toReplay.isEmpty()
-        && toReplay.element().getEvent() == journal.position()
-        && toReplay.element().getKind() != Line.Kind.NOTE;
+    return prolongs;
+  }
+
+  private boolean hadTimeFor(Branch branch, Wait.Matching overdue) {
+    long wait = Keys.mix(Inputs.nameOf(overdue) + branch.lastCall, outputs.hash());
+    if (!interpreter.inputs().hasReadTheClock || head.getOverdueWaitsList().contains(wait)) {
+      return false;
+    }
+    if (old.isEmpty() && head.getOverdueWaitsCount() < MAX_OVERDUE_WAITS) {
+      head.addOverdueWaits(wait);
+    }
+    return !old.isEmpty();
   }
 
   /** The run goes another way, so it forgets the old lines. */
@@ -198,7 +251,9 @@ final class Transcript {
   }
 
   void reported(long change) {
+    owedReports.remove(outputs.reports());
     outputs.reported(change);
+    owedReports.remove(outputs.reports());
     noteUnsent();
   }
 
@@ -217,8 +272,12 @@ final class Transcript {
     if (match.hasMailbox() || (Inputs.listens(match) && match.takesFromSpace())) {
       outputs.listened();
     }
-    if (match.hasMailbox() && !Inputs.listens(match) && !match.involvesSpace()) {
-      interpreter.inputs().looks++;
+    if (finding != null
+        && head.hasHeldAt()
+        && hasAMessage(match, finding)
+        && old.isEmpty()
+        && interpreter.mailroom().undelivered().isEmpty()) {
+      passedTheHold();
     }
     if (match.hasMailbox()
         && journal.hasGrown()
@@ -256,6 +315,7 @@ final class Transcript {
       return;
     }
     isLive = true;
+    owedReports.remove(outputs.reports());
 
     if (!hasHead) {
       // An earlier release may have run it, which kept no transcript.
@@ -266,6 +326,7 @@ final class Transcript {
       head.setWaivers(head.getWaivers() + 1).clearLostTimeouts().clearHeldAt();
       old.drop(old.size());
       outputs.waive();
+      owedReports.clear();
     }
   }
 
@@ -292,6 +353,8 @@ final class Transcript {
     }
     firstAfterUnsent = Long.MAX_VALUE;
     head.setHadEnded(head.getHadEnded() && !old.isEmpty());
+    head.setShownReports(outputs.reports());
+    storesLines |= outputs.reports() != 0 && interpreter.observedBytes > 0;
     storesLines |= takesACheckpoint && !past.isEmpty();
     store();
   }
@@ -308,6 +371,12 @@ final class Transcript {
         && past.size() > repeated
         && past.getLast().getEvent() >= firstAfterUnsent) {
       past.removeLast();
+    }
+    for (int i = 0; hasEnded && i < past.size(); i++) {
+      var line = past.get(i);
+      if (line.getKind() == Line.Kind.MESSAGE && !interpreter.mailroom().hasTaken(line.getCall())) {
+        past.set(i, line.toBuilder().setUnread(true).build());
+      }
     }
     head.setHadEnded(old.isEmpty() ? hasEnded : head.getHadEnded());
     outputs.excuseSilentCalls(hasEnded && !interpreter.inputs().anyListens());
@@ -336,6 +405,7 @@ final class Transcript {
     }
     head.clearNewCalls().addAllNewCalls(newCalls);
     head.clearExcusedCalls().addAllExcusedCalls(outputs.excused());
+    head.clearOwedReports().addAllOwedReports(owedReports);
     head.clearLateChannels().addAllLateChannels(old.lateChannels());
     calls.updateMemo(keyOf("transcript", 0), head.build().toByteString());
   }
@@ -366,6 +436,7 @@ final class Transcript {
       head.clearFullAt();
     }
     head.setEvents(event);
+    owedReports.add(head.getShownReports());
     newCalls.clear();
     return cut;
   }
@@ -436,7 +507,7 @@ final class Transcript {
   }
 
   private void append(Line line) {
-    storesLines |= line.getKind() != Line.Kind.ANSWER || interpreter.inputs().anyListens();
+    storesLines |= line.getKind() != Line.Kind.ANSWER || interpreter.inputs().isInARace();
     if (head.hasFullAt() && head.getFullAt() <= line.getEvent()) {
       return;
     }

@@ -188,6 +188,66 @@ final class Orders {
     return "both";
   }
 
+  /** Both deadlines are fixed before the price is read. */
+  @Workflow
+  static String hasTwoFirmDeadlines(Flow flow, Text how) {
+    var due = flow.now().plus(PATIENCE);
+    isDear(flow);
+    var quote = flow.spawn(branch -> branch.call(MAIL, new Text("quote")));
+    var timely = flow.await(quote.ended(), Duration.between(flow.now(), due)).isPresent();
+    if (how.text().equals("quote")) {
+      return hold(flow, "" + timely);
+    }
+    var first = reply(flow, how, Duration.between(flow.now(), due));
+    flow.call(MAIL, new Text("confirm?"));
+    return hold(flow, timely + " " + first + " " + reply(flow, how, PATIENCE));
+  }
+
+  @Workflow
+  static String takesItsOwnOffer(Flow flow, Text how) {
+    var offer = flow.take(OFFERS.at(flow.id())).text();
+    flow.call(MAIL, new Text("confirm?"));
+    return hold(flow, offer + " " + reply(flow, how, PATIENCE));
+  }
+
+  @Workflow
+  static String asksByALabel(Flow flow, Text how) {
+    flow.label("approver", isDear(flow) ? "director" : "clerk");
+    hold(flow, "");
+    flow.call(MAIL, new Text("offers: " + flow.count(OFFERS.at(""))));
+    return reply(flow, how, PATIENCE);
+  }
+
+  @Workflow
+  static String asksInAnotherOrderIfDear(Flow flow, Text how) {
+    var questions = List.of("express?", "insurance?");
+    for (var question : isDear(flow) ? questions.reversed() : questions) {
+      flow.call(MAIL.question(), new Text(question));
+    }
+    flow.call(MAIL, new Text("log"));
+    return hold(flow, reply(flow, how, PATIENCE));
+  }
+
+  @Workflow
+  static String readsThePriceLast(Flow flow, Text how) {
+    var reply = reply(flow, how, PATIENCE);
+    flow.call(MAIL.question(), flow.read(PRICES));
+    return hold(flow, reply);
+  }
+
+  @Workflow
+  static String racesBesideAConflict(Flow flow, Text unused) {
+    var racers =
+        flow.forkEach(
+            List.of("bought", "withdrawn"),
+            (branch, outcome) -> {
+              branch.await(outcome.equals("bought") ? OFFERS.at(flow.id()).take() : BUYER.next());
+              return outcome;
+            });
+    flow.call(MAIL, flow.read(PRICES));
+    return racers.first(1).getFirst();
+  }
+
   private static String buyUnlessWithdrawn(Flow flow) {
     var offer = OFFERS.at(flow.id()).take();
     return flow.await(BUYER.next().or(offer)).has(offer) ? "bought" : "withdrawn";

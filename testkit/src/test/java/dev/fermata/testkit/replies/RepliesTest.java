@@ -59,9 +59,10 @@ class RepliesTest {
     assertThat(run.result(String.class)).isEqualTo("withdrawn");
   }
 
-  @Test
-  void aMessageThatCameDuringAPauseBeatsALaterTuple() {
-    start("choosesBesideAConflict", "message", "cheap", 1);
+  @ParameterizedTest
+  @ValueSource(strings = {"choosesBesideAConflict", "racesBesideAConflict"})
+  void aMessageThatCameDuringAPauseBeatsALaterTuple(String type) {
+    start(type, "message", "cheap", 1);
     changeThePrice("dear");
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     reply("stop");
@@ -190,6 +191,66 @@ class RepliesTest {
     start("hasAFirmDeadline", how, "cheap", 1);
     reply("yes");
     cluster.skip(ofMinutes(20));
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
+  void soDoesATimelyAnswer() {
+    start("hasTwoFirmDeadlines", "quote", "cheap", 20);
+    finishAt("dear");
+
+    assertThat(run.result(String.class)).isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "tuple"})
+  void aWaitWhoseDeadlineHasPassedTimesOutAgainAtOnce(String how) {
+    start("hasTwoFirmDeadlines", how, "cheap", 11);
+    reply("yes");
+    finishAt("dear");
+
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(String.class)).isEqualTo("true none yes");
+    run.recording().replaysWith(Orders.class);
+  }
+
+  @Test
+  void aTupleThatWasTakenBeforeAnyOutputMayBeReplaced() {
+    start("takesItsOwnOffer", "message", "cheap", 1);
+    cluster.put(OFFERS.at(run.id()), new Text("tea"));
+    reply("yes");
+    cluster.put(OFFERS.at(run.id()), new Text("rice"));
+    cluster.take(OFFERS.at(run.id()), new Text("tea"), 1);
+    desk.next().answer(price);
+
+    assertThat(run.result(String.class)).isEqualTo("rice yes");
+  }
+
+  @Test
+  void aReplyThatNoRunHasTakenMayBeForALabelThatHasChanged() {
+    start("asksByALabel", "tuple", "cheap", 1);
+    reply("yes");
+    finishAt("dear");
+
+    assertPausedInTime();
+  }
+
+  @Test
+  void theOrderOfABranchsQuestionsCounts() {
+    start("asksInAnotherOrderIfDear", "message", "cheap", 1);
+    reply("yes");
+    finishAt("dear");
+
+    assertPausedInTime();
+  }
+
+  @Test
+  void aMessageThatNoWaitTakesPausesNothing() {
+    start("readsThePriceLast", "message", "cheap", 1);
+    reply("yes");
+    run.send(Orders.BUYER, "surplus", new Text("yes"));
     finishAt("dear");
 
     assertThat(run.result(String.class)).isEqualTo("yes");

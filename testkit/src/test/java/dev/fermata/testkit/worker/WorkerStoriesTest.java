@@ -9,6 +9,7 @@ import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
@@ -142,7 +143,8 @@ class WorkerStoriesTest implements Monitor {
     if (append.getResumes() > 0) {
       parts.add("resumed from the journal");
     }
-    if (append.getProgress().getIntentsCount() > 0) {
+    if (append.getProgress().getIntentsList().stream()
+        .anyMatch(it -> it.getKind() != Intent.Kind.MEMO)) {
       parts.add("a call");
     }
     if (append.getParked()) {

@@ -99,6 +99,7 @@ public final class PageCache {
   private final Map<ChannelId, Long> versions = new HashMap<>(0);
 
   private long bytes;
+  private boolean allowsGuesses = true;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
   /** Whether some of those bytes were fetched for matches that have ended. */
@@ -205,6 +206,11 @@ public final class PageCache {
     return row == null
         ? Long.MAX_VALUE
         : row.getCount() - row.getReserved() + staging.net.of(exact);
+  }
+
+  /** A worker may guess the page for some copies of one tuple, but never that for all of them. */
+  public void allowGuesses(boolean allowed) {
+    allowsGuesses = allowed;
   }
 
   /** Says which tuples a take of a pattern is to try before those that a shard offers it. */
@@ -381,7 +387,10 @@ public final class PageCache {
     return findOf(want.pattern())
         .setFreeOnly(freeOnly)
         .setAfter(cursor.next)
-        .setCopies(copies > Limits.MAX_COPIES ? 0 : copies)
+        .setCopies(
+            copies > Limits.MAX_COPIES || (!allowsGuesses && Patterns.isExact(want.pattern()))
+                ? 0
+                : copies)
         .setTaker(steer ? workflow : "")
         .build();
   }
