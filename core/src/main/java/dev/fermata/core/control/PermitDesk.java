@@ -95,10 +95,19 @@ final class PermitDesk {
     long now = loop.millis();
     line.removeIf(home -> isGone(home, now));
     while (!line.isEmpty() && dueAt() <= now && room(now) > 0) {
-      var home = line.removeFirst();
+      long room = room(now) - (isEndingOwed(now) ? 1 : 0);
+      var home =
+          line.stream()
+              .filter(it -> room > 0 || it.asked.getEnding() == PermitRequest.Ending.DUE)
+              .findFirst()
+              .orElse(null);
+      if (home == null) {
+        break;
+      }
+      line.remove(home);
       // Timers fire on whole milliseconds. That delay is made up for, and no longer one.
       lastAt = Math.max(dueAt(), now - 1.0);
-      lastBatch = (int) Math.min(room(now), Math.min(home.asked.getWanted(), batch()));
+      lastBatch = (int) Math.min(Math.max(room, 1), Math.min(home.asked.getWanted(), batch()));
       home.answer(lastBatch);
     }
     if (!line.isEmpty()) {
@@ -135,6 +144,13 @@ final class PermitDesk {
             .filter(home -> !isGone(home, now))
             .mapToLong(home -> (long) home.asked.getInFlight() + home.granted)
             .sum();
+  }
+
+  /** The calls in all other places may be waiting for the locks that it frees. */
+  private boolean isEndingOwed(long now) {
+    return homes.values().stream()
+        .anyMatch(
+            home -> !isGone(home, now) && home.asked.getEnding() != PermitRequest.Ending.NONE);
   }
 
   private static boolean isGone(Home home, long now) {

@@ -74,9 +74,11 @@ class BusyParticipantTest {
 
   /** The second voter is slow, the leader changes, and the confirm's first attempt fails. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 8})
+  @ValueSource(ints = {0, 3, 8})
   void anEndingPassesTheCallsThatWaitForItsRow(int limit) {
+    cluster.<Integer>done(then -> cluster.lane().admin().reshard(4, then));
     setLimit(limit);
+    cluster.pass(ofSeconds(20));
     var tried = new HashSet<String>();
     cluster.service =
         post -> {
@@ -88,7 +90,7 @@ class BusyParticipantTest {
     var sale = start("debitAndPost", 1);
     cluster.pass(ofSeconds(2));
     cluster.failOver();
-    start("payBack", 700);
+    start("payBack", 1_400);
     cluster.pass(ofSeconds(10));
 
     assertThat(confirmed).containsExactlyElementsOf(sale);

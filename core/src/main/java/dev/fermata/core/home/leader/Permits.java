@@ -71,18 +71,27 @@ final class Permits {
   }
 
   /** Asks for permits or reports calls, unless the control group's leader knows enough. */
-  void update(int due, int inFlight) {
+  void update(int due, int inFlight, PermitRequest.Ending ending) {
     int wanted = left > 0 ? 0 : due;
     int counted = ServiceLimits.isIndivisible(router.view(), request.getService()) ? inFlight : 0;
     boolean isOld = loop.millis() - askedAt >= ControlTimings.PERMIT_RENEWAL_MILLIS;
-    boolean isNews = counted != request.getInFlight() || (wanted > 0 && request.getWanted() == 0);
-    if (isNews || (isOld && wanted + counted + request.getWanted() > 0)) {
+    boolean isNews =
+        ending != request.getEnding()
+            || counted != request.getInFlight()
+            || (wanted > 0 && request.getWanted() == 0);
+    boolean matters =
+        wanted + counted + request.getWanted() > 0 || ending != PermitRequest.Ending.NONE;
+    if (isNews || (isOld && matters)) {
       close();
       askedAt = loop.millis();
       if (request.getSerial() == 0) {
         request.setAsker(loop.random().nextLong());
       }
-      request.setSerial(request.getSerial() + 1).setWanted(wanted).setInFlight(counted);
+      request
+          .setSerial(request.getSerial() + 1)
+          .setWanted(wanted)
+          .setInFlight(counted)
+          .setEnding(ending);
       open =
           router.ask(
               Groups.CONTROL,

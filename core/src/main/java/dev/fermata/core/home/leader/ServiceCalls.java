@@ -11,6 +11,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.PermitRequest;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.Prepares;
@@ -239,7 +240,8 @@ final class ServiceCalls {
     if (permits.areNeeded()) {
       permits.update(
           Math.min(MAX_OFFERS, permitsWanted() + releases.size()),
-          Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size());
+          Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size(),
+          ending());
     }
   }
 
@@ -247,7 +249,7 @@ final class ServiceCalls {
     long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
     offers.values().removeIf(offer -> offer.madeAt <= lapsed);
     keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
-    if (hasQueued() || inFlight() + count(Section.DETACHED_FAILED) > 0) {
+    if (hasQueued() || inFlight() + count(Section.DETACHED_FAILED) + count(Section.VOTED) > 0) {
       usedAt = loop.millis();
     }
   }
@@ -397,8 +399,8 @@ final class ServiceCalls {
 
   private void offer(Map<String, Wake.Builder> wakes) {
     offer(Section.ENDING_NEW, wakes);
-    if (count(Section.HELD) > 0) {
-      offer(Section.ENDING_RETRY, wakes); // Held calls would leave it no room.
+    if (count(Section.HELD) > 0 || permits.areNeeded()) {
+      offer(Section.ENDING_RETRY, wakes); // The others would leave it no room.
     }
     offer(Section.HELD, wakes);
     for (var section : List.copyOf(turns)) {
@@ -488,8 +490,36 @@ final class ServiceCalls {
    * waiting for its locks. But one that keeps failing must not have a home's only place for good.
    */
   private long roomBesideEndings() {
-    boolean isOwed = count(Section.VOTED) > 0 || (count(Section.ENDING_RETRY) > 0 && limit() > 1);
-    return isOwed && keptPlaces.isEmpty() ? Math.min(room(), freePlaces() - 1) : room();
+    return needsPlaceForEnding() ? Math.min(room(), freePlaces() - 1) : room();
+  }
+
+  private boolean needsPlaceForEnding() {
+    return keptPlaces.isEmpty()
+        && (count(Section.VOTED) > 0 || (count(Section.ENDING_RETRY) > 0 && limit() > 1));
+  }
+
+  private PermitRequest.Ending ending() {
+    if (isSurelyDue(Section.ENDING_NEW) || isSurelyDue(Section.ENDING_RETRY)) {
+      return PermitRequest.Ending.DUE;
+    }
+    return needsPlaceForEnding() ? PermitRequest.Ending.OWED : PermitRequest.Ending.NONE;
+  }
+
+  /**
+   * {@link #dueIn} goes by a lower bound. The last place, if given in vain, goes to another call.
+   */
+  private boolean isSurelyDue(Section section) {
+    if (dueIn(section) > 0) {
+      queue.scan(
+          section,
+          name,
+          earliestDue[section.ordinal()],
+          first -> {
+            earliestDue[section.ordinal()] = first.due();
+            return false;
+          });
+    }
+    return dueIn(section) > 0;
   }
 
   private long detachedRoom() {
