@@ -93,6 +93,12 @@ public final class Admin {
     return requests.change("DELETE", callsPath(id, key), null, TO_ANSWER, Status.class);
   }
 
+  /** The same, but it keeps calls that are still being tried. */
+  public Status discardFailedCalls(String id, @Nullable String key) {
+    var path = callsPath(id, key) + (key == null ? "?" : "&") + "state=failed";
+    return requests.change("DELETE", path, null, TO_ANSWER, Status.class);
+  }
+
   /** A workflow's journal and program, for a replay. Whoever has it can answer its open calls. */
   public byte[] export(String id) {
     var path = "/v1/admin/journals/" + encode(id);

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     type
  * @param labels the values of each of its labels' names
  * @param afterCommit null once all its after-commit calls, confirms and releases are delivered
+ * @param tookEffect whether this answers a pause, a resume or a retry that did what it asked. The
+ *     workflow may have moved on since
  */
 public record Status(
     String id,
@@ -48,7 +50,8 @@ public record Status(
     @Nullable Starving starving,
     @Nullable JsonNode progress,
     @Omittable Map<String, List<String>> labels,
-    @Nullable AfterCommit afterCommit) {
+    @Nullable AfterCommit afterCommit,
+    @Omittable boolean tookEffect) {
 
   /** A status without labels has an empty map. */
   public Status {

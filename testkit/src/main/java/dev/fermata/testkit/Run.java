@@ -187,8 +187,13 @@ public final class Run {
    * the workflow is paused, and has such a call.
    */
   public void retry(Operation<?, ?> operation) {
+    retry(operation.service() + "/" + operation.name());
+  }
+
+  /** The same for what {@code --call} takes: a service, its operation, or one call's key. */
+  public void retry(String call) {
     var _ = paused();
-    var retry = Intervention.retry(storedId, operation.service() + "/" + operation.name());
+    var retry = Intervention.retry(storedId, call);
     cluster.<Status>done(then -> cluster.lane().clientService().intervene(retry, then));
   }
 

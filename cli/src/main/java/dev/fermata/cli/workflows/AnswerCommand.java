@@ -2,12 +2,14 @@ package dev.fermata.cli.workflows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
 import dev.fermata.client.Client;
 import dev.fermata.client.UnknownOutcomeException;
 import dev.fermata.core.workflow.WorkflowSummary;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -47,7 +49,7 @@ public final class AnswerCommand implements Callable<Integer> {
 
   @Option(
       names = "--call",
-      description = "SERVICE/OPERATION or the Fermata-Call, if several calls are open.")
+      description = "SERVICE/OPERATION, the Fermata-Call or the key, if several calls are open.")
   private @Nullable String call;
 
   @Option(names = "--status", description = "The HTTP status. One that is not 2xx is a failure.")
@@ -82,15 +84,32 @@ public final class AnswerCommand implements Callable<Integer> {
     }
   }
 
+  /** No branch waits for a vote, or for a call that a rewind has cut off. */
   private static List<JsonNode> openCalls(JsonNode inspection) {
-    boolean running = inspection.path("state").asText().equals("running");
-    return inspection
-        .path("portrait")
-        .path("branches")
-        .valueStream()
-        .map(branch -> branch.path("waitingFor"))
-        .filter(need -> running && need.hasNonNull("call"))
-        .toList();
+    if (!inspection.path("state").asText().equals("running")) {
+      return List.of();
+    }
+    var open = new LinkedHashMap<String, ObjectNode>();
+    for (var branch : inspection.path("portrait").path("branches")) {
+      if (branch.path("waitingFor") instanceof ObjectNode need && need.hasNonNull("call")) {
+        open.put(need.path("call").asText(), need.deepCopy());
+      }
+    }
+    for (var listed : inspection.path("calls")) {
+      var name = listed.path("call").asText();
+      if (!name.isEmpty()) {
+        var subject = listed.path("service").asText() + "/" + listed.path("operation").asText();
+        open.computeIfAbsent(
+                name.substring(0, WorkflowSummary.CALL_NAME_CHARS),
+                brief ->
+                    JsonNodeFactory.instance
+                        .objectNode()
+                        .put("call", brief)
+                        .put("subject", subject))
+            .put("key", listed.path("key").asText());
+      }
+    }
+    return List.copyOf(open.values());
   }
 
   /** Whether so many branches wait that the inspection may have left some out. */
@@ -134,6 +153,7 @@ public final class AnswerCommand implements Callable<Integer> {
   private boolean isNamed(JsonNode need) {
     return call == null
         || call.equals(need.path("subject").asText())
+        || call.equals(need.path("key").textValue())
         || call.startsWith(need.path("call").asText());
   }
 }

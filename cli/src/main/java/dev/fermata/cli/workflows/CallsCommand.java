@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  fermata calls --state failed --service shipper"})
 public final class CallsCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
+  private static final int MAX_PASSES = 20;
 
   private record Listed(String workflow, String key) {}
 
@@ -113,11 +115,15 @@ public final class CallsCommand implements Callable<Integer> {
 
     @Mixin private ClusterUrls cluster = new ClusterUrls();
 
+    private long resolved;
+
     abstract void resolve(Client client, String id, @Nullable String key);
 
     abstract String verb();
 
-    void checkAllCallsAreMeant(Client client, String id) {}
+    boolean mustLeaveNone() {
+      return false;
+    }
 
     String state() {
       return "failed";
@@ -135,11 +141,9 @@ public final class CallsCommand implements Callable<Integer> {
       }
       try (var client = cluster.connect()) {
         for (var id : ids) {
-          if (key == null) {
-            checkAllCallsAreMeant(client, id);
-          }
           resolve(client, id, key);
-          System.out.printf("%s the calls of %s.%n", verb(), id);
+          System.out.printf(
+              "%s the %scalls of %s.%n", verb(), state().equals("failed") ? "failed " : "", id);
         }
         if (all) {
           resolveAll(client);
@@ -149,25 +153,42 @@ public final class CallsCommand implements Callable<Integer> {
     }
 
     /**
-     * Lists all calls first, since a resent call that fails again would otherwise be listed again.
+     * A list of several pages can miss a call that moves in it, but one of a single page cannot.
      */
     private void resolveAll(Client client) {
+      boolean mayHaveMissed = resolveListed(client) > 1 && mustLeaveNone();
+      for (int pass = 1; mayHaveMissed && pass < MAX_PASSES; pass++) {
+        mayHaveMissed = resolveListed(client) > 1;
+      }
+      System.out.printf("%s %,d calls.%n", verb(), resolved);
+      if (mayHaveMissed) {
+        throw new IllegalStateException("More keep coming, so some are left.");
+      }
+    }
+
+    /**
+     * Returns the number of pages. Lists all calls first, since a resent call that fails again
+     * would otherwise be listed again.
+     */
+    private int resolveListed(Client client) {
       var calls = new ArrayList<Listed>();
+      var pages = new AtomicInteger();
       forEachPage(
           client,
           state(),
           service,
           page -> {
+            pages.incrementAndGet();
             page.forEach(
                 it -> calls.add(new Listed(it.path("workflow").asText(), it.path("key").asText())));
             return true;
           });
       var byWorkflow = calls.stream().collect(groupingBy(Listed::workflow)).values();
-      long resolved =
+      resolved +=
           byWorkflow.stream()
               .gather(Gatherers.mapConcurrent(AT_ONCE, some -> resolveInTurn(client, some)))
               .reduce(0L, Long::sum);
-      System.out.printf("%s %,d calls.%n", verb(), resolved);
+      return pages.get();
     }
 
     /**
@@ -226,17 +247,17 @@ public final class CallsCommand implements Callable<Integer> {
     private boolean pending;
 
     @Override
-    void checkAllCallsAreMeant(Client client, String id) {
-      if (!pending && client.inspect(id).at("/afterCommit/pending").asInt() > 0) {
-        throw new IllegalStateException(
-            "%s has calls that may still be delivered, so none was discarded. Name a failed one with --key, or give all up with --pending."
-                .formatted(id));
-      }
+    boolean mustLeaveNone() {
+      return true;
     }
 
     @Override
     void resolve(Client client, String id, @Nullable String key) {
-      client.admin().discardCalls(id, key);
+      if (pending) {
+        client.admin().discardCalls(id, key);
+      } else {
+        client.admin().discardFailedCalls(id, key);
+      }
     }
 
     @Override

@@ -38,7 +38,7 @@ public final class ResumeCommand implements Callable<Integer> {
   /**
    * @param leftPaused how many are still paused, by their reason
    */
-  record Report(long resumed, long ended, Map<String, Long> leftPaused) {}
+  record Report(long resumed, long ended, long notPaused, Map<String, Long> leftPaused) {}
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
@@ -55,6 +55,7 @@ public final class ResumeCommand implements Callable<Integer> {
 
   private long resumed;
   private long ended;
+  private long notPaused;
   private final Map<String, Long> leftPaused = new TreeMap<>();
 
   @Override
@@ -65,7 +66,7 @@ public final class ResumeCommand implements Callable<Integer> {
           .filter(this::isMeant)
           .gather(Gatherers.mapConcurrent(AT_ONCE, chosen -> resume(client, chosen)))
           .forEachOrdered(this::count);
-      output.print(new Report(resumed, ended, leftPaused), _ -> text());
+      output.print(new Report(resumed, ended, notPaused, leftPaused), _ -> text());
       selection.requireComplete();
       return ended == 0 || selection.isBulk() ? 0 : 1;
     }
@@ -93,10 +94,12 @@ public final class ResumeCommand implements Callable<Integer> {
 
   private void count(Status status) {
     var paused = status.paused();
-    if (paused != null) {
+    if (status.tookEffect()) {
+      resumed++;
+    } else if (paused != null) {
       leftPaused.merge(paused.reason(), 1L, Long::sum);
     } else if (status.running()) {
-      resumed++;
+      notPaused++;
     } else {
       ended++;
     }
@@ -106,6 +109,9 @@ public final class ResumeCommand implements Callable<Integer> {
     var text = new StringBuilder("Resumed %,d.".formatted(resumed));
     if (ended > 0) {
       text.append(" %,d had ended.".formatted(ended));
+    }
+    if (notPaused > 0) {
+      text.append(" %,d had no pause.".formatted(notPaused));
     }
     var advice = waive ? "Leave out --waive for those." : "Name them, or that --reason.";
     leftPaused.forEach(

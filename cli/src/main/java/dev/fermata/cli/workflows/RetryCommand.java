@@ -78,8 +78,7 @@ public final class RetryCommand implements Callable<Integer> {
 
   private boolean retry(Client client, Selection.Chosen chosen) {
     try {
-      var status = client.admin().retry(chosen.id(), call, chosen.condition());
-      return status.running() && status.paused() == null;
+      return client.admin().retry(chosen.id(), call, chosen.condition()).tookEffect();
     } catch (RefusedException e) {
       if (selection.isBulk() && e.status() == NO_SUCH_CALL) {
         return false;

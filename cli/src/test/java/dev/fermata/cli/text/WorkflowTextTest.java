@@ -45,7 +45,8 @@ class WorkflowTextTest {
             null,
             null,
             Map.of(),
-            null);
+            null,
+            false);
     return new ObjectMapper().valueToTree(status);
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -27,6 +29,22 @@ class AnswerCommandTest {
     assertThatThrownBy(() -> choose(400, "w")).hasMessageContaining("Fermata-Call");
     assertThatThrownBy(() -> choose(400, "w", "--call", "till/price"))
         .hasMessageContaining("Fermata-Call");
+  }
+
+  @Test
+  void anOpenCallThatNoBranchWaitsForGoesByAnyOfItsNames() {
+    var inspection = inspection(300);
+    var vote = ((ObjectNode) inspection).putArray("calls").addObject();
+    vote.put("call", "0123456789abcdef")
+        .put("key", "business")
+        .put("service", "bank")
+        .put("operation", "vote");
+
+    for (var name : List.of("0123456789abcdef", "business", "bank/vote")) {
+      var command = new AnswerCommand();
+      new CommandLine(command).parseArgs("w", "--call", name);
+      assertThat(command.choose(inspection).path("call").asText()).isEqualTo("0123456789");
+    }
   }
 
   /** Without the key, a repeat would answer whichever call is open by then. */

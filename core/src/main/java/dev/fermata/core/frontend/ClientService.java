@@ -549,10 +549,13 @@ public final class ClientService {
           clientRequest.refuse(Why.CONFLICT, Intervention.NOTHING_TO_RETRY.formatted(id));
       case NO_UNDELIVERED_CALL ->
           clientRequest.refuse(
-              Why.NOT_FOUND, "'" + id + "' has no such call that is pending or failed.");
+              Why.NOT_FOUND,
+              "'"
+                  + id
+                  + "' has no such call. A resend, or a discard without --pending, needs one that has failed.");
       case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> {
         if (response.getStartsChildren() && party == Party.CLIENTS) {
-          awaitChildren(clientRequest, id, found);
+          awaitChildren(clientRequest, id, _ -> found.accept(response.getStatus()));
         } else {
           found.accept(response.getStatus());
         }

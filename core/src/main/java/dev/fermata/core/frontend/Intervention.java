@@ -13,7 +13,8 @@ import java.util.List;
 public final class Intervention {
   static final String NOTHING_TO_RETRY =
       "'%s' has no call to retry. It must be paused as failed or operator, and the call must be keyed"
-          + " and have used up its attempts. If those of several operations have, name one.";
+          + " and have used up its attempts. If those of several operations have, name one."
+          + " A deed whose failure may have led to another deed must be named by its key.";
 
   final String id;
   final HomeRequest.Builder request;
@@ -55,7 +56,8 @@ public final class Intervention {
 
   /** Resends or discards undelivered calls. */
   public static Intervention resolve(ResolveCalls calls) {
-    return new Intervention(calls.getWorkflow(), HomeRequest.newBuilder().setResolveCalls(calls));
+    var meant = calls.toBuilder().setOnlyFailed(calls.getOnlyFailed() || !calls.getDiscard());
+    return new Intervention(calls.getWorkflow(), HomeRequest.newBuilder().setResolveCalls(meant));
   }
 
   /**

@@ -51,6 +51,7 @@ final class CallRoutes {
       json.writeStartObject();
       json.writeStringField("workflow", Namespace.localName(call.getWorkflow()));
       json.writeStringField("key", call.getIdempotencyKey());
+      Documents.writeIfAny(json, "call", call.getOpenCall());
       json.writeStringField("service", Namespace.localName(call.getService()));
       json.writeStringField("operation", call.getOperation());
       json.writeStringField("kind", word(call.getKind()));
@@ -85,9 +86,14 @@ final class CallRoutes {
   }
 
   private void resolve(Exchange exchange, boolean discard, Stamp stamp) {
+    var state = exchange.parameter("state");
+    if (state != null && !state.equals("failed")) {
+      throw new IllegalArgumentException("'state' must be failed, or be left out.");
+    }
     var resolve =
         ResolveCalls.newBuilder()
             .setIdempotencyKey(requireNonNullElse(exchange.parameter("key"), ""))
+            .setOnlyFailed(state != null)
             .setDiscard(discard);
     exchange
         .tenant()

@@ -97,6 +97,9 @@ final class Documents {
     json.writeNumberField("rewinds", status.getRewinds());
     json.writeNumberField("resumes", status.getResumes());
     json.writeNumberField("mostReplayed", status.getMostReplayed());
+    if (status.hasTookEffect()) {
+      json.writeBooleanField("tookEffect", status.getTookEffect());
+    }
     if (status.hasAfterCommit()) {
       json.writeObjectFieldStart("afterCommit");
       json.writeNumberField("pending", status.getAfterCommit().getPending());

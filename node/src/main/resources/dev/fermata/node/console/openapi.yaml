@@ -457,14 +457,19 @@ paths:
       operationId: resendCalls
       summary: Send a workflow's failed after-commit calls again, under the same keys
       parameters: [{ $ref: '#/components/parameters/Stamp' }]
-      description: Pending ones are left to their schedule. It is 404 if none is pending or failed.
+      description: Pending ones are left to their schedule. It is 404 if none has failed.
       responses:
         '200': { $ref: '#/components/responses/Status' }
         default: { $ref: '#/components/responses/Problem' }
     delete:
       operationId: discardCalls
       summary: Give up a workflow's pending or failed after-commit calls for good
-      parameters: [{ $ref: '#/components/parameters/Stamp' }]
+      parameters:
+        - $ref: '#/components/parameters/Stamp'
+        - name: state
+          in: query
+          description: With `failed`, pending calls are kept.
+          schema: { type: string, enum: [failed] }
       description: An attempt that is under way may still arrive. It is 404 if none is pending or failed.
       responses:
         '200': { $ref: '#/components/responses/Status' }
@@ -1334,6 +1339,9 @@ components:
         result: { description: What the program returned. }
         reason: { type: [string, 'null'], description: Why it aborted. }
         detail: { type: string, description: 'More about the abort, for people.' }
+        tookEffect:
+          type: boolean
+          description: Only for a pause, a resume or a retry. Whether it did that, be it by an earlier try with the same stamp.
         paused:
           description: Only while a running workflow is set aside until a person acts.
           type: object
@@ -1401,6 +1409,7 @@ components:
         properties:
           workflow: { type: string }
           key: { type: string, description: Its `Idempotency-Key`. }
+          call: { type: string, description: 'Its `Fermata-Call`, while it can be answered by hand.' }
           service: { type: string }
           operation: { type: string }
           kind: { type: string, enum: [once, keyed, after-commit, on-end, cancellation, prepare, confirm, release] }

@@ -109,6 +109,27 @@ class AfterCommitTest {
   }
 
   @Test
+  void aPendingCallIsNeitherResentNorDiscardedAsAFailedOne() {
+    cluster.deploy(SHIPPER).service = _ -> status(503);
+    cluster.start("o", "order", 0);
+    cluster.pass(ofSeconds(1));
+
+    for (boolean discard : new boolean[] {false, true}) {
+      var resolve =
+          ResolveCalls.newBuilder()
+              .setWorkflow("o")
+              .setDiscard(discard)
+              .setOnlyFailed(discard)
+              .build();
+      assertThat(
+              cluster.<Status>ask(
+                  then -> cluster.lane().clientService().resolveCalls(resolve, then)))
+          .isInstanceOf(Outcome.Refused.class);
+    }
+    assertThat(cluster.status("o").getAfterCommit()).isEqualTo(afterCommit(1, 0));
+  }
+
+  @Test
   void aDiscardThatFoundNoCallDoesNotMeetLaterOnes() {
     cluster.deploy(SHIPPER).service = _ -> status(400);
     Stamp stamp = cluster.done(then -> cluster.lane().admin().newStamp(then));

@@ -191,6 +191,24 @@ class IdempotencyKeysTest {
     assertThat(cluster.undelivered()).isEmpty();
   }
 
+  @Test
+  void theResendOfARefusedCallDoesNotRenewItsKeyUnseen() {
+    bank.respond(504, 401, 200);
+    bank.start("w", "payAfterCommit", "o1", "keyed");
+    cluster.pass(ofMinutes(1));
+    cluster.scheduler.leap(ofHours(25).toMillis());
+    var resend = ResolveCalls.newBuilder().setWorkflow("w").build();
+
+    cluster.<Status>done(then -> cluster.lane().clientService().resolveCalls(resend, then));
+    cluster.pass(ofSeconds(15));
+    assertThat(cluster.arrivals).hasSize(2);
+    assertThat(cluster.undelivered().getFirst().getLastError()).contains("forgotten its key");
+
+    cluster.<Status>done(then -> cluster.lane().clientService().resolveCalls(resend, then));
+    cluster.pass(ofSeconds(15));
+    assertThat(cluster.undelivered()).isEmpty();
+  }
+
   private void expire() {
     bank.respond(LOST, UNSENT);
     bank.start("w", "pay", "o1", "brief");

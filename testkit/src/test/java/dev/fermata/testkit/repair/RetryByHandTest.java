@@ -69,7 +69,8 @@ class RetryByHandTest {
   void aDeedThatFollowedTheFailureIsOwed() {
     var run = pausedAfter(ATTEMPTS, "apologize");
 
-    run.retry(PAY);
+    assertThatThrownBy(() -> run.retry(PAY)).hasMessageContaining("named by its key");
+    run.retry(bank.keys().getLast());
 
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(run.paused().getDetail()).contains("sorry");
@@ -79,7 +80,7 @@ class RetryByHandTest {
   void aDeedThatLeftBeforeTheResponseDoesNotPassForOneAfterIt() {
     var run = pausedAfter(ATTEMPTS, "report");
 
-    run.retry(PAY);
+    run.retry(bank.keys().getLast());
 
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(office.requests()).hasSize(1);
@@ -172,5 +173,20 @@ class RetryByHandTest {
 
     payment.answer(INVOICE);
     assertThat(run.result(Text.class)).isEqualTo(INVOICE);
+  }
+
+  @Test
+  void aPaymentThatWasMadeByOtherMeansIsNotRetriedWithALaterOne() {
+    bank.failWith(429, ATTEMPTS);
+    var run = cluster.start("payByEither", INVOICE);
+    bank.next().answer(new Text("paid by card B"));
+    bank.answer(it -> it).failWith(429, ATTEMPTS);
+    assertThat(run.paused().getReason()).isEqualTo("failed");
+    cluster.failOver();
+
+    run.retry(PAY);
+
+    assertThat(run.result(Text.class)).isEqualTo(INVOICE);
+    assertThat(bank.requests()).filteredOn(new Text("card A")::equals).hasSize(ATTEMPTS);
   }
 }

@@ -63,4 +63,15 @@ final class Settlements {
       flow.call(MAIL, new Text("the bank has answered"));
     }
   }
+
+  @Workflow(pauseOnFailure = true)
+  static Text payByEither(Flow flow, Text invoice) {
+    try {
+      flow.call(PAY, new Text("card A"));
+    } catch (CallFailed _) {
+      flow.call(PAY, new Text("card B"));
+    }
+    flow.sleep(Duration.ofHours(1));
+    return flow.call(PAY, invoice);
+  }
 }

@@ -286,8 +286,7 @@ public final class Home {
             return refusal(Refusal.OVERTAKEN);
           }
           if (before.command().equals(digest)) {
-            var why = command.hasRetry() ? Refusal.NOTHING_TO_RETRY : Refusal.NO_UNDELIVERED_CALL;
-            return before.inVain() ? refusal(why) : statusOf(workflow);
+            return responseToRepeat(workflow, command, before.inVain());
           }
           if (advancesAMigration(command) && before.refusesMigration(stamp)) {
             return refusal(Refusal.OVERTAKEN);
@@ -295,11 +294,30 @@ public final class Home {
           boolean records = !command.getStamp().getStep() && !workflow.isFinished();
           var response = change.apply(workflow);
           if (records || response.getMigrated()) {
+            var status = response.getStatus();
+            boolean inVain =
+                response.hasRefusal() || (status.hasTookEffect() && !status.getTookEffect());
             workflow.setOperatorFence(
-                workflow.operatorFence().after(stamp.getPosition(), digest, response.hasRefusal()));
+                workflow.operatorFence().after(stamp.getPosition(), digest, inVain));
           }
           return response;
         });
+  }
+
+  private static HomeResponse responseToRepeat(
+      WorkflowState workflow, HomeCommand command, boolean inVain) {
+    if (inVain && (command.hasRetry() || command.hasResolveCalls())) {
+      return refusal(command.hasRetry() ? Refusal.NOTHING_TO_RETRY : Refusal.NO_UNDELIVERED_CALL);
+    }
+    return command.hasPause() || command.hasResume()
+        ? effectOn(workflow, !inVain)
+        : statusOf(workflow);
+  }
+
+  private static HomeResponse effectOn(WorkflowState workflow, boolean tookEffect) {
+    var response = statusOf(workflow).toBuilder();
+    response.getStatusBuilder().setTookEffect(tookEffect);
+    return response.build();
   }
 
   private static boolean advancesAMigration(HomeCommand command) {
@@ -419,21 +437,24 @@ public final class Home {
   }
 
   private static HomeResponse pause(WorkflowState workflow, HomeCommand command) {
+    boolean wasPaused = workflow.isPaused();
     if (isMeant(workflow, command)) {
       workflow.pause(command.getPause());
     }
-    return statusOf(workflow);
+    return effectOn(workflow, !wasPaused && workflow.isPaused());
   }
 
   private HomeResponse resume(WorkflowState workflow, HomeCommand command) {
-    if (workflow.isPaused() && isMeant(workflow, command)) {
-      if (command.hasRetry() && !CallRetries.takeBack(workflow, command.getRetry())) {
+    boolean resumes = workflow.isPaused() && isMeant(workflow, command);
+    if (resumes) {
+      if (command.hasRetry()
+          && !CallRetries.takeBack(workflow, command.getRetry(), command.getSendsOnlyNamed())) {
         return refusal(Refusal.NOTHING_TO_RETRY);
       }
       workflows.restores().clear(workflow);
       workflow.resume(command, time);
     }
-    return statusOf(workflow);
+    return effectOn(workflow, resumes);
   }
 
   /** An operator who chose workflows from a list means none that has left that list since. */

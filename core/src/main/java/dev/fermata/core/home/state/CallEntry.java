@@ -161,6 +161,11 @@ final class CallEntry {
     label = Descriptions.label(deed);
   }
 
+  /** For a deed: the last deed whose response may have led to it, or empty. */
+  ByteString restsOn() {
+    return facts.hasRestsOn() ? facts.getRestsOn() : facts.getAfter();
+  }
+
   CallFacts allFacts() {
     var all = facts.toBuilder().setCall(call).setKind(kind).setLabel(label());
     if (prepare != null) {
@@ -195,6 +200,9 @@ final class CallEntry {
     call.getInvitesList().forEach(facts::addInvites);
     if (call.hasBusinessKey()) {
       facts.setBusinessKey(call.getBusinessKey());
+    }
+    if (call.hasRestsOn()) {
+      facts.setRestsOn(call.getRestsOn());
     }
     entry.facts = (call.hasAfter() ? facts.setAfter(call.getAfter()) : facts).build();
     entry.question = call.getQuestion();
@@ -232,6 +240,9 @@ final class CallEntry {
     // A call that has succeeded is never sent again.
     if (facts.hasBusinessKey() && (answer == null || answer.getKind() != Answer.Kind.VALUE)) {
       stored.setBusinessKey(facts.getBusinessKey());
+    }
+    if (facts.hasRestsOn()) {
+      stored.setRestsOn(facts.getRestsOn());
     }
     if (facts.hasAfter()) {
       stored.setAfter(facts.getAfter());

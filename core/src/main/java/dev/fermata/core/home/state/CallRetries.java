@@ -3,6 +3,7 @@ package dev.fermata.core.home.state;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.tuple.Namespace;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * An operator's retry of keyed calls that have used up their attempts. It is a rewind to before
@@ -47,10 +49,21 @@ public final class CallRetries {
    *
    * @param name their service, their service and operation, or a key. It may be empty if all are of
    *     one operation. Otherwise some may have been handled long ago
+   * @param sparesHandled whether a deed whose failure may have led to another deed, such as a
+   *     payment by other means, goes only by its key. False only in older logs
    */
-  public static boolean takeBack(WorkflowState workflow, String name) {
+  public static boolean takeBack(WorkflowState workflow, String name, boolean sparesHandled) {
     var calls = workflow.calls();
-    var named = usedUp(calls).stream().filter(it -> goesBy(it.delivery().report(), name)).toList();
+    int handledUpTo = sparesHandled ? lastAnswerBehindADeed(calls) : 0;
+    var named =
+        usedUp(calls).stream()
+            .filter(it -> goesBy(it.delivery().report(), name))
+            .filter(
+                it ->
+                    !it.isDeed()
+                        || it.answeredAs > handledUpTo
+                        || it.delivery().idempotencyKey().equals(name))
+            .toList();
     long operations = named.stream().map(it -> nameOf(it.delivery().report())).distinct().count();
     if ((name.isEmpty() && operations > 1)
         || !PAUSES.contains(workflow.status().getPaused().getReason())) {
@@ -89,6 +102,14 @@ public final class CallRetries {
     workflow.calls().answers.put(entry, entry.delivery().qualify(post));
   }
 
+  private static int lastAnswerBehindADeed(CallTable calls) {
+    return Stream.concat(calls.answers.all().stream(), calls.open.stream())
+        .filter(it -> it.isDeed() && it.kind != Intent.Kind.REPLY && !it.waived)
+        .flatMap(it -> Stream.ofNullable(calls.find(it.restsOn())))
+        .mapToInt(it -> it.answeredAs)
+        .reduce(0, Math::max);
+  }
+
   private static boolean isAnsweredLate(CallEntry entry) {
     return entry.delivery != null && entry.delivery.isAnsweredLate();
   }
@@ -125,6 +146,10 @@ public final class CallRetries {
         var after = entry.isDeed() ? instead.get(entry.allFacts().getAfter()) : null;
         if (after != null) {
           calls.setFacts(entry.allFacts().toBuilder().setAfter(after).build());
+        }
+        var restsOn = entry.isDeed() ? instead.get(entry.restsOn()) : null;
+        if (restsOn != null) {
+          calls.setFacts(entry.allFacts().toBuilder().setRestsOn(restsOn).build());
         }
       }
     }

@@ -15,6 +15,7 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
+import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.workflow.MigrationCheck;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -299,6 +300,17 @@ final class Delivery {
     waitUntil(time);
   }
 
+  /** Whether this FAILED call's error has told the operator that it may be a repeat. */
+  boolean isWithheld() {
+    return past.state().getLastError().equals(Withholding.describe(intent, past));
+  }
+
+  /** An operator who has seen only a refusal does not know of its key's age, so that runs on. */
+  void resendRefused(long time) {
+    past = new PastSends(past.renewed().state(), past.firstWallMillis());
+    waitUntil(time);
+  }
+
   /** Learns what a consumer's earlier attempts mean for this deed. */
   void askIn(DeedHistory deeds) {
     past = deeds.ask(intent, idempotencyKey(), past);
@@ -557,6 +569,10 @@ final class Delivery {
         .setKind(kind())
         .setStage(stage)
         .setUsedUp(isUsedUp())
+        .setOpenCall(
+            detached || stage == Stage.CLOSED || TicketCalls.isOne(intent)
+                ? ""
+                : IdempotencyKeys.of(call))
         .setFailedAttempts(past.failures())
         .setLastError(past.state().getLastError())
         .setNextTry(stage == Stage.WAITING ? due : 0)

@@ -65,11 +65,15 @@ public final class UndeliveredCalls {
     for (var entry : table.detached) {
       var delivery = entry.delivery();
       var key = resolve.getIdempotencyKey();
-      if (delivery.isUndelivered() && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
+      boolean meant =
+          resolve.getOnlyFailed() ? delivery.stage() == Stage.FAILED : delivery.isUndelivered();
+      if (meant && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
         found = true;
         table.changed(entry);
         if (resolve.getDiscard()) {
           delivery.discard();
+        } else if (resolve.getOnlyFailed() && !delivery.isWithheld()) {
+          delivery.resendRefused(time);
         } else if (delivery.stage() == Stage.FAILED) {
           delivery.resend(time);
         }
