@@ -1,5 +1,6 @@
 package dev.fermata.cli.backup;
 
+import dev.fermata.core.backup.RestoreProgress;
 import dev.fermata.core.schema.Piece;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,7 +62,10 @@ final class PieceLoader {
     inFlight.acquireUninterruptibly();
     long beganAt = System.nanoTime();
     try {
-      steps.take(Steps.on(piece.getShard()).setLoad(piece));
+      var loaded = steps.take(Steps.on(piece.getShard()).setLoad(piece)).getProgress();
+      if (piece.getLast()) {
+        RestoreProgress.requireAgreement(loaded, piece);
+      }
     } finally {
       inFlight.release();
     }

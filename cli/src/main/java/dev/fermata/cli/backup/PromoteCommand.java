@@ -65,8 +65,14 @@ public final class PromoteCommand implements Callable<Integer> {
       Output.tell(
           "The archive ends at %s. Waiting %d s for the old cluster's lease to run out...",
           restore.point(), Promotion.WAIT.toSeconds());
-      restore.load(client, promotion);
+      if (!promotion.doubt().isEmpty()) {
+        Output.tell(
+            "%s If you know better, interrupt this, and see 'fermata promote --help'.",
+            promotion.doubt());
+      }
+      restore.follow(client, _ -> {});
       Thread.sleep(Promotion.WAIT.minusNanos(System.nanoTime() - fencedAtNanos));
+      restore.load(client, promotion);
       target.finish(restore, client);
       var position = SerialOrder.text(restore.manifest().getOrigin().getPosition());
       var result = new Result(heir, position);

@@ -5,6 +5,7 @@ import static dev.fermata.core.tuple.SerialOrder.isBefore;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.backup.PieceSplitter;
+import dev.fermata.core.backup.RestoreProgress;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ArchiveCut;
@@ -60,6 +61,9 @@ public final class PieceFeed {
    *     tail, and this says which of its workflows pause
    */
   public @Nullable Piece next(LoadProgress progress, ArchiveCut goal, @Nullable Piece closing) {
+    if (closing != null) {
+      RestoreProgress.requireAgreement(progress, closing);
+    }
     try {
       return nextOrDamage(progress, goal, closing);
     } catch (ObjectStore.Damaged e) {

@@ -7,7 +7,6 @@ import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Command;
-import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -118,9 +117,6 @@ public final class RestoreLeader implements Server {
   }
 
   private BackupResponse report() {
-    var reached = LoadProgress.newBuilder().setPieces(progress.loaded());
-    return BackupResponse.newBuilder()
-        .setProgress(reached.setBookmark(progress.bookmark()))
-        .build();
+    return BackupResponse.newBuilder().setProgress(progress.report()).build();
   }
 }

@@ -5,6 +5,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Bookmark;
+import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.StoreEntry;
 import java.nio.ByteBuffer;
@@ -22,6 +23,8 @@ public final class RestoreProgress {
 
   /** Holds the key at which the deletion of what was loaded goes on, until it is done. */
   private static final byte[] CLEAR_FROM = {0x06};
+
+  private static final byte[] CLOSING = {0x07};
 
   private static final int CLEARED_BY_DEFAULT = 4_096;
 
@@ -57,6 +60,9 @@ public final class RestoreProgress {
         }
       }
       shard.accept(piece);
+      if (piece.getLast()) {
+        store.put(CLOSING, closingOf(piece).toByteArray());
+      }
       long loaded = piece.getLast() ? ALL : piece.getNumber() + 1;
       store.put(LOADED, ByteBuffer.allocate(Long.BYTES).putLong(loaded).array());
     }
@@ -78,7 +84,32 @@ public final class RestoreProgress {
     return store.get(CLEAR_FROM) != null;
   }
 
-  Bookmark bookmark() {
+  private static Piece closingOf(Piece last) {
+    return Piece.newBuilder()
+        .setLast(true)
+        .setLastState(last.getLastState())
+        .addAllWaived(last.getWaivedList())
+        .build();
+  }
+
+  /** Refuses to go on with a shard that an earlier run has told to pause other workflows. */
+  public static void requireAgreement(LoadProgress shard, Piece closing) {
+    if (shard.hasClosing() && !shard.getClosing().equals(closingOf(closing))) {
+      throw new IllegalStateException(
+          ("An earlier command has loaded this cluster so that its workflows %s before their deeds."
+                  + " Run that very command again, or begin anew with blank nodes.")
+              .formatted(shard.getClosing().getLastState() ? "do not pause" : "may pause"));
+    }
+  }
+
+  LoadProgress report() {
+    var report = LoadProgress.newBuilder().setPieces(loaded()).setBookmark(bookmark());
+    var closing = store.get(CLOSING);
+    return (closing == null ? report : report.setClosing(Stored.parse(Piece.parser(), closing)))
+        .build();
+  }
+
+  private Bookmark bookmark() {
     var stored = store.get(BOOKMARK);
     return stored == null ? Bookmark.getDefaultInstance() : Stored.parse(Bookmark.parser(), stored);
   }

@@ -1,10 +1,15 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.BackupRequest;
+import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.verification.simulation.load.ArchiveLoader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +34,34 @@ class StandbyTest {
 
     assertThat(standby.rows("done")).containsOnlyKeys("first");
     assertThat(standby.status("first").getEnding()).isEqualTo(old.status("first").getEnding());
+  }
+
+  @Test
+  void oneThatWasClosedAsTheLastStateIsNotFinishedAsIfItPaused() {
+    var standby = Region.standby(2, outside);
+    var goal = old.archive.latest();
+    var interrupted =
+        new ArchiveLoader(
+            old.archive,
+            (step, then) -> {
+              if (!step.hasFinish()) {
+                standby.loader.steps().accept(step, then);
+              }
+            });
+    var lastState = Piece.newBuilder().setLastState(true).build();
+    interrupted.restore(goal, lastState, () -> {});
+    standby.fleet.scheduler.runFor(5_000);
+
+    var feed = new ArchiveReader(old.archive).feed(0);
+    BackupResponse shard =
+        standby.done(
+            then ->
+                standby
+                    .admin()
+                    .backup(BackupRequest.newBuilder().setLoad(feed.probe()).build(), then));
+    assertThatThrownBy(() -> feed.next(shard.getProgress(), goal, Piece.getDefaultInstance()))
+        .hasMessageContaining("do not pause");
+    assertThat(feed.next(shard.getProgress(), goal, lastState)).isNull();
   }
 
   @Test
