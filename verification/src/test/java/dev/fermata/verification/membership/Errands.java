@@ -53,6 +53,18 @@ final class Errands {
   }
 
   @Workflow
+  public static void regret(Flow flow, Errand errand) {
+    hold(flow, errand);
+    flow.sleep(Duration.ofSeconds(errand.seconds()));
+    throw flow.abort("too-late");
+  }
+
+  @Workflow
+  public static void deliver(Flow flow, Order order) {
+    flow.call(KEYED, new Order(order.id(), flow.now().toEpochMilli()));
+  }
+
+  @Workflow
   public static void glance(Flow flow, Errand errand) {
     for (int key = 0; key < 8; key++) {
       flow.tryRead(Channels.named("done", Empty.class).at("k" + key));

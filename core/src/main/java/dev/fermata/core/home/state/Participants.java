@@ -53,6 +53,11 @@ final class Participants {
     }
   }
 
+  /** The prepares to which their services have said yes, and that have no ending yet. */
+  List<Intent> standing() {
+    return unended.stream().filter(Participants::isYes).map(it -> it.delivery().intent()).toList();
+  }
+
   /** The service for whose vote the workflow waits in line, or null. */
   @Nullable String awaitedVoter() {
     return unended.stream()

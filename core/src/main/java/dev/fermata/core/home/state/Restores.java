@@ -113,7 +113,7 @@ public final class Restores {
         : run.getDueWallMillis() <= latest;
   }
 
-  private boolean knowsClusters() {
+  boolean knowsClusters() {
     return since.getClustersCount() > 0;
   }
 }

@@ -136,6 +136,17 @@ public final class Withholding {
         return beforeDeedOfBackup(intent, workflow);
       }
     }
+    // A restore by an earlier release has logged such aborts with no pause.
+    if (append.hasEnding() && !append.getEnding().getCommitted() && restores.knowsClusters()) {
+      for (var prepare : workflow.calls().participants.standing()) {
+        if (mark.covers(prepare) && Prepares.leavesATrace(prepare)) {
+          return fromBackup(
+              ("may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that.")
+                  .formatted(nameOf(prepare)),
+              workflow);
+        }
+      }
+    }
     return append.getFeedsTrigger()
         ? fromBackup(
             "may have committed it, and a trigger there may have acted on what it puts. Resume it to"
