@@ -10,6 +10,7 @@ import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.verification.known.KnownBug;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,20 @@ class StalledArchiveTest {
 
     assertThat(old.fleet.view().getWriteMode().getReadOnly()).isTrue();
     assertThat(problem).contains("shard " + shard);
+  }
+
+  @Test
+  @KnownBug(number = 1046, failsWith = "the deed of a shard that has a leader")
+  void aShardWithNoLeaderHoldsNoOtherShardsDeed() {
+    old.start("deed", 20);
+    old.fleet.scheduler.runFor(5_000);
+    int other = Groups.ofShard(1 - old.fleet.node("n1").lane(0).router().homeOf("deed"));
+    old.fleet.dropped = (_, packet) -> packet.hasReplication() && packet.getGroup() == other;
+    old.fleet.scheduler.runFor(60_000);
+
+    assertThat(outside.keysOf("deed", "keyed"))
+        .as("the deed of a shard that has a leader")
+        .hasSize(1);
   }
 
   private String problem() {

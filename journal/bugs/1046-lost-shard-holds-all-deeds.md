@@ -1,0 +1,12 @@
+# With an archive, one shard without a leader holds every deed (open)
+
+**Found by.** A model that read the project's own record for stated limits.
+
+**How it shows.** Workflows that need only the other shards commit, but their deeds wait. So do all deeds while a shard writes its first image, which begins again when its leader changes.
+
+**Cause.** A deed waits for a cut, and a cut needs every shard.
+
+**Why it is open.** Nothing was built. On paper, a cut cannot repeat the missing shard's last part: that shard may have taken part in commits since, which the others would then have alone. Nor can a deed wait only for its own home's log,
+since a promoted cluster could not use that log beyond the cut. It could use it to pause those workflows, which is the fix left to try.
+
+**Test.** `StalledArchiveTest.aShardWithNoLeaderHoldsNoOtherShardsDeed`, which is expected to fail. The simulation demands progress only once its faults are over.
