@@ -13,7 +13,9 @@ import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.OpenCut;
+import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.SealCut;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +31,10 @@ public final class ArchiveLeader {
     void log(ArchiveMark mark, Runnable applied);
 
     void confirm(Runnable confirmed);
+
+    void letGo(LetGo grant, Runnable applied);
+
+    long shardTime();
 
     FrozenShard freeze();
 
@@ -62,6 +68,9 @@ public final class ArchiveLeader {
   private @Nullable LogShipper shipper;
   private @Nullable Round round;
 
+  /** The mark once all that this leader has proposed is applied. */
+  private ArchiveMark proposed;
+
   public ArchiveLeader(
       int shard,
       Host host,
@@ -74,6 +83,7 @@ public final class ArchiveLeader {
       ArchiveLease lease) {
     this.shard = shard;
     this.host = host;
+    this.proposed = host.mark();
     this.log = log;
     this.cuts = cuts;
     this.router = router;
@@ -103,7 +113,7 @@ public final class ArchiveLeader {
     var settings = router.view().getArchive();
     if (settings.getState() == ArchiveSettings.State.OFF
         && settings.getSince() > host.mark().getSettingsSince()) {
-      host.log(ArchiveMark.newBuilder().setSettingsSince(settings.getSince()).build(), this::rest);
+      logMark(ArchiveMark.newBuilder().setSettingsSince(settings.getSince()).build(), this::rest);
     }
     if (round != null && loop.millis() - round.atMillis > ShardTimings.MAX_OPEN_CUT_MILLIS) {
       round.cut.abandon();
@@ -126,6 +136,28 @@ public final class ArchiveLeader {
     if (abandoned != null) {
       abandoned.close();
     }
+  }
+
+  /** Tells the home which of a lost sender's deeds cannot have left. Propose it at once. */
+  public Reclaim withHeldDeeds(Reclaim loss) {
+    return proposed.hasRule()
+        ? loss.toBuilder()
+            .setDeedRule(proposed.getRule())
+            .setRuleSince(proposed.getRuleSince())
+            .build()
+        : loss;
+  }
+
+  private void logMark(ArchiveMark mark, Runnable applied) {
+    if (mark.getSettingsSince() >= proposed.getSettingsSince()) {
+      // Under another rule, any deed may have left without a cut.
+      boolean sameRule = proposed.hasRule() && proposed.getRule().equals(mark.getRule());
+      proposed =
+          mark.toBuilder()
+              .setRuleSince(sameRule ? proposed.getRuleSince() : host.shardTime())
+              .build();
+    }
+    host.log(proposed, applied);
   }
 
   private void rest() {
@@ -153,7 +185,7 @@ public final class ArchiveLeader {
         mark.setFirstImage(known.getFirstImage());
       }
       // The rest of the mark's entry is applied first.
-      host.log(mark.build(), () -> loop.soon(() -> onMarked(request, reply)));
+      logMark(mark.build(), () -> loop.soon(() -> onMarked(request, reply)));
     }
   }
 

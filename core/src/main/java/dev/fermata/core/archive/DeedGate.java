@@ -7,7 +7,8 @@ import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.service.Prepares;
+import dev.fermata.core.schema.LetGo;
+import dev.fermata.core.service.DeedRules;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,12 +69,8 @@ public final class DeedGate {
     this.nextTicket = firstTicket;
   }
 
-  /** A service knows a repeat by its business key, but not a call after a commit that is lost. */
   public static boolean needsCut(Intent intent, HomeResponse grant) {
-    return grant.hasDeedRule()
-        && !intent.getEndsInternal()
-        && (intent.getDetached() || (Prepares.leavesATrace(intent) && !intent.getBusinessKey()))
-        && !grant.getDeedRule().getWaivedList().contains(intent.getService());
+    return grant.hasDeedRule() && DeedRules.needsCut(intent, grant.getDeedRule());
   }
 
   long onOpened() {
@@ -139,9 +136,22 @@ public final class DeedGate {
         callsOf(waiter),
         () -> {
           if (paced.remove(waiter)) {
-            answer(waiter, true);
+            letGo(waiter);
           }
         });
+  }
+
+  /** Until the log says this, a once call whose sender is lost gets another. */
+  private void letGo(Waiter waiter) {
+    var request = waiter.request;
+    if (request.getNeedsNoCut()
+        || callsOf(waiter).stream().noneMatch(it -> it.getKind() == Intent.Kind.ONCE)) {
+      answer(waiter, true);
+    } else {
+      var grant =
+          LetGo.newBuilder().setWorkflow(request.getWorkflow()).setNonce(request.getNonce());
+      host.letGo(grant.build(), () -> answer(waiter, true));
+    }
   }
 
   private void answer(Waiter waiter, boolean archived) {

@@ -108,6 +108,7 @@ final class LogTail {
       case INPUT -> command.getInput().getWorkflow();
       case SEND -> command.getSend().getWorkflow();
       case RECLAIM -> command.getReclaim().getWorkflow();
+      case LET_GO -> command.getLetGo().getWorkflow();
       case EXPIRE -> command.getExpire();
       case RESOLVE_CALLS -> command.getResolveCalls().getWorkflow();
       case PAUSE -> command.getPause().getWorkflow();

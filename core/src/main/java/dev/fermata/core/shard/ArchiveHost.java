@@ -4,7 +4,9 @@ import dev.fermata.core.archive.ArchiveLeader;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.schema.ArchiveMark;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LetGo;
 import java.util.List;
 
 /** Adapts a shard and its leader's term to what {@link ArchiveLeader} needs. */
@@ -53,5 +55,15 @@ record ArchiveHost(Shard shard, Term term, HomeLeader home, WriteGate gate)
   @Override
   public boolean isReadOnly() {
     return gate.isReadOnly();
+  }
+
+  @Override
+  public long shardTime() {
+    return term.now();
+  }
+
+  @Override
+  public void letGo(LetGo grant, Runnable applied) {
+    term.propose(HomeCommand.newBuilder().setLetGo(grant).build(), _ -> applied.run());
   }
 }

@@ -10,6 +10,7 @@ import dev.fermata.core.program.JarCollector;
 import dev.fermata.core.program.JarStoreLeader;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
+import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.ProgramResponse;
@@ -104,7 +105,7 @@ final class ShardLeader implements Server {
               r -> reply.accept(Response.newBuilder().setSpace(r).build()));
       case HOME ->
           programs.serve(
-              request.getHome(),
+              withHeldDeeds(request.getHome()),
               r -> reply.accept(Response.newBuilder().setHome(withDeedRule(r)).build()));
       case PROGRAM ->
           servePrograms(
@@ -145,6 +146,12 @@ final class ShardLeader implements Server {
                 || response.getAppended().getCallsCount() > 0)
         ? response.toBuilder().setDeedRule(mark.getRule()).build()
         : response;
+  }
+
+  private HomeRequest withHeldDeeds(HomeRequest request) {
+    return request.getReclaim().hasLost() && shard.archiveMark.get().hasRule()
+        ? request.toBuilder().setReclaim(archive().withHeldDeeds(request.getReclaim())).build()
+        : request;
   }
 
   private ArchiveLeader archive() {

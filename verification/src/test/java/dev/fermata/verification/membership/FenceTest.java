@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only one cluster acts at a time, and a promotion claims no more than it can prove. */
 class FenceTest {
@@ -67,6 +69,44 @@ class FenceTest {
 
     assertThat(old.status("deed").getEnding().getCommitted()).isTrue();
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
+  }
+
+  @Test
+  void aOnceCallWhoseNodeDiesWhileItWaitsForACutIsSentLater() {
+    old.store.setConditions(20, 1);
+    old.start("deed", 0);
+    old.fleet.scheduler.runFor(5_000);
+    old.fleet.machines.keySet().forEach(old.fleet::kill);
+    old.fleet.machines.keySet().forEach(old.fleet::start);
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(20_000);
+
+    assertThat(outside.keysOf("deed", "once")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatHasLeftIsNot(boolean wasWaived) {
+    old.startArchive(it -> it.addAllWaived(wasWaived ? List.of("bank") : List.of()));
+    old.awaitCuts();
+    old.awaitCuts();
+    old.store.setFull(wasWaived);
+    old.fleet.services = _ -> (post, _) -> outside.posts.add(post);
+    old.start("deed", 0);
+    assertThat(old.fleet.scheduler.runUntil(() -> !outside.posts.isEmpty(), 5_000)).isTrue();
+    old.store.setFull(true);
+    if (wasWaived) {
+      old.startArchive(it -> it.clearWaived());
+    }
+    old.fleet.scheduler.runFor(3_000);
+    old.fleet.machines.keySet().forEach(old.fleet::kill);
+    old.fleet.machines.keySet().forEach(old.fleet::start);
+    old.fleet.scheduler.runFor(20_000);
+    old.store.setFull(false);
+    old.fleet.scheduler.runFor(20_000);
+
+    assertThat(outside.keysOf("deed", "once")).hasSize(1);
+    assertThat(outside.keysOf("deed", "keyed")).isNotEmpty();
   }
 
   @Test

@@ -27,6 +27,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Piece;
@@ -111,6 +112,7 @@ public final class Home {
               w -> responseOf(new MessageLog(w).record(command.getSend(), time)));
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
+      case LET_GO -> change(command.getLetGo().getWorkflow(), w -> letGo(w, command.getLetGo()));
       case CANCEL ->
           change(command.getCancel(), w -> isMeant(w, command) ? cancel(w) : statusOf(w));
       case PAUSE -> fenced(command.getPause().getWorkflow(), command, w -> pause(w, command));
@@ -414,6 +416,11 @@ public final class Home {
             .setTrace(workflow.start().getTrace())
             .addAllIntents(workflow.reclaim(reclaim, time, workflows.restores().markOf(workflow)));
     return HomeResponse.newBuilder().setSends(sends).build();
+  }
+
+  private static HomeResponse letGo(WorkflowState workflow, LetGo grant) {
+    workflow.calls().letGo(grant.getNonce());
+    return NOTHING;
   }
 
   private HomeResponse resolve(WorkflowState workflow, ResolveCalls resolve) {

@@ -551,4 +551,14 @@ public final class CallTable {
     detached.clear();
     answers.clear();
   }
+
+  /** From now on, the once calls of this grant are lost with their sender. */
+  public void letGo(long nonce) {
+    for (var entry : unanswered()) {
+      if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
+        entry.delivery.letGo();
+        changed(entry);
+      }
+    }
+  }
 }

@@ -12,6 +12,8 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.QueuedCall;
+import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * deed that must not be sent unasked. An operator can make it WAITING again.
  *
  * <p>Invariant: a call has one owner at a time, and goes back to WAITING only on that owner's
- * report of that very attempt. A once call goes back only if the report says that nothing was sent.
+ * report of that very attempt. A once call goes back only if the report says that nothing was sent,
+ * or if its sender is lost before the home has let it go.
  */
 final class Delivery {
   private final CallQueue queue;
@@ -54,6 +57,9 @@ final class Delivery {
   private @Nullable Owner owner;
 
   private long nonce;
+
+  /** For a once call, the shard time of that request, until it is let go. Otherwise 0. */
+  private long grantedAt;
 
   /** A new call. {@link #send} or {@link #waitUntil} must follow. */
   Delivery(CallQueue queue, String workflow, Intent intent) {
@@ -88,6 +94,7 @@ final class Delivery {
     delivery.past = PastSends.read(state, stored.getFirstSentWallMillis());
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
+    delivery.grantedAt = state.getGrantedAt();
     return delivery;
   }
 
@@ -107,6 +114,7 @@ final class Delivery {
     }
     if (stage != Stage.CLOSED || detached || hasIntent()) {
       var state = past.state().toBuilder().setOutcomeUnknown(past.state().getOutcomeUnknown());
+      state.setGrantedAt(owner == null ? 0 : grantedAt);
       stored.setDelivery(
           state.setStage(stage).setGeneration(generation).setDue(due).setDetached(detached));
     }
@@ -277,6 +285,7 @@ final class Delivery {
     owner = grant.sender();
     nonce = grant.nonce();
     past = past.sentBy(grant, intent);
+    grantedAt = intent.getKind() == Intent.Kind.ONCE ? grant.time() : 0;
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 
@@ -351,6 +360,17 @@ final class Delivery {
         past.withUnknownOutcome()
             .sentAt(givenUp == null ? 0 : givenUp.past.firstWallMillis(), intent);
     generation = firstGeneration;
+  }
+
+  void letGo() {
+    grantedAt = 0;
+  }
+
+  /** Whether it is a once call whose lost sender was still waiting for a cut. */
+  boolean wasHeldFrom(Reclaim loss) {
+    return loss.hasDeedRule()
+        && grantedAt > loss.getRuleSince()
+        && DeedRules.needsCut(intent, loss.getDeedRule());
   }
 
   /** Its sender is lost, and no other has room for it now. */

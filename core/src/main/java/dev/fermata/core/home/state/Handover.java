@@ -30,7 +30,10 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
     long room = room();
     for (var entry : List.copyOf(table.unanswered())) {
       if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
-        if (entry.kind == Intent.Kind.ONCE || (room > 0 && !hasRate(entry))) {
+        if (entry.delivery.wasHeldFrom(reclaim)) {
+          entry.delivery.waitUntil(grant.time());
+          table.changed(entry);
+        } else if (entry.kind == Intent.Kind.ONCE || (room > 0 && !hasRate(entry))) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
           handOver(entry);
         } else {
