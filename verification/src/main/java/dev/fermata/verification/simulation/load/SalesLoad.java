@@ -50,6 +50,7 @@ final class SalesLoad {
     this.random = random;
     this.till = new Till(world, random);
     services.add(Sales.SERVICE, till::serve);
+    services.addRecord(till::save);
   }
 
   void open() {

@@ -13,6 +13,7 @@ import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,9 @@ public final class Services {
 
   private long lostAt;
 
+  private final List<Supplier<Runnable>> otherRecords = new ArrayList<>();
+  private List<Runnable> returnsToLoss = List.of();
+
   private long forgottenBefore;
   private long refs;
 
@@ -87,6 +92,11 @@ public final class Services {
   /** Adds a service that keeps its own record, outside the history. */
   void add(String name, Function<CallTransport.Post, CallTransport.Result> service) {
     others.put(name, service);
+  }
+
+  /** At a promotion, such a record must forget what came after the old cluster counts as lost. */
+  void addRecord(Supplier<Runnable> save) {
+    otherRecords.add(save);
   }
 
   /** Deferred answers are posted the way that clients ask. */
@@ -233,6 +243,7 @@ public final class Services {
     lostAt = world.micros();
     keysAtLoss = Set.copyOf(keysSeen);
     participants.onLoss();
+    returnsToLoss = otherRecords.stream().map(Supplier::get).toList();
   }
 
   void onReleased(String workflow) {
@@ -244,6 +255,7 @@ public final class Services {
     replyThrough(restored);
     resumed.clear();
     participants.onRestore();
+    returnsToLoss.forEach(Runnable::run);
     if (keysAtLoss != null) {
       keysSeen.retainAll(keysAtLoss);
     }

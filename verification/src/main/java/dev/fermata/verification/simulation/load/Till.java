@@ -20,9 +20,9 @@ final class Till {
   private final SeededRandom random;
 
   /** The key under which each deed was made, by its operation and request. */
-  private final Map<String, String> made = new HashMap<>();
+  private Map<String, String> made = new HashMap<>();
 
-  private final Map<String, Set<String>> senders = new HashMap<>();
+  private Map<String, Set<String>> senders = new HashMap<>();
 
   Till(World world, SeededRandom random) {
     this.world = world;
@@ -48,6 +48,17 @@ final class Till {
       world.fail(Check.ONE_DEED, "%s was made again by %s".formatted(deed, post.workflow()));
     }
     return respond(random.chance(0.2) ? 504 : 200);
+  }
+
+  /** Returns a task that takes its record back to this moment. */
+  Runnable save() {
+    var madeByNow = new HashMap<>(made);
+    var sendersByNow = new HashMap<>(senders);
+    sendersByNow.replaceAll((_, workflows) -> new TreeSet<>(workflows));
+    return () -> {
+      made = madeByNow;
+      senders = sendersByNow;
+    };
   }
 
   boolean isPaid(int sale) {
