@@ -80,7 +80,7 @@ A consumer cannot tell which tuples the backup had, so it takes all as suspect u
 
 An after-commit call goes on under its own key. A run that the backup does not have [has other keys, and pauses before that commit](bugs/restored-trigger-pays-after-commit.md).
 
-**Left open.** An after-commit call that was unsent at the backup begins its lifetime in the new cluster.
+**Left open.** An after-commit call that was unsent at the backup begins its lifetime in the new cluster. That was [fixed later](bugs/1020-after-commit-key-is-new-after-restore.md).
 
 ## An unreadable reply
 

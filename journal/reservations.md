@@ -95,4 +95,4 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 ## What is left
 
 - A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
-- After 32 requests in vain a reservation is `CONTESTED`, even if other copies are free.
+- After 32 requests in vain a reservation is `CONTESTED`, even if other copies are free. That was [fixed later](bugs/1021-contested-though-copies-are-free.md).
