@@ -31,6 +31,19 @@ An old log entry must apply as it did, or a confirmed commit could turn into a p
 at the upgrade, the home's leader says so in the next append, and the deeds in its call table count as repeated. One under a business key is not recognised there, and leads to a needless pause.
 Old lists also have the deeds that were refused.
 
+## The simulation
+
+`SalesLoad` takes part in about one seed of six, including those that restore or promote. Its `Till` counts deeds for each sale and payday, over both clusters.
+Its first version also counted attempts that had been refused, and failed a seed in which a delete had rightly forgotten one.
+
+| Planted flaw | First seed | Caught by |
+| --- | --- | --- |
+| `attempt-resends-once-deed`, `attempt-commits-in-debt`, `delete-forgets-runs`, `change-forgets-deeds`, `own-reason-counts-as-cause` | 5 | `ONE_DEED` |
+| `attempt-trusts-a-refusal`, `restore-trusts-triggers` | 46 | `ONE_DEED` |
+| `release-wakes-no-take` | 58 | `FINISHES` |
+
+Its seeds keep outcomes, and have few tuples. So only tests in one JVM guard against forgotten endings, starvation and retries that come too soon.
+
 ## What is left
 
 - A branch that sleeps before an owed deed, while another is at a later one, causes a needless pause.

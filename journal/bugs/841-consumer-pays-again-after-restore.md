@@ -20,6 +20,8 @@ A definition names the cluster in which it was made or last resumed, and each ho
 
 The design let a plain resume lift the mark. That would free the backlog of a consumer which was paused in the backup. Pausing before any put would stop nearly every workflow after a promotion that waives one service.
 
+The first fix had a bug of its own. `AppendNotes` kept one waiting commit for each workflow, so a second worker pushed out the first, which then asked for ever. The simulation showed it as `NOTHING_LEFT`.
+
 ## Test
 
 `RestoredDeedsTest.aRestoredWorkflowPausesBeforeItPutsWhatATriggerReads` and `aSecondRestoreMarksAResumedTriggerAgain`. Planted: `restore-trusts-triggers`.

@@ -124,14 +124,18 @@ final class Round {
   /** Frees the places of the runs that wait for an operator or a reservation, and shows that. */
   void setHeldUpRunsAside() {
     for (var run : state.runs.stream().filter(Run::isOpen).toList()) {
-      if (statusOf(run) instanceof RunWatcher.Running running
-          && running.isHeldUp()
-          && setAside.hasRoomFor(run)) {
+      if (statusOf(run).isHeldUp() && setAside.hasRoomFor(run)) {
         state.runs.remove(run);
         // Its ending will have its deeds.
         setAside.add(run.withDeeds(SentKeys.getDefaultInstance()), state, body);
-        report(run.id() + ": " + running.heldUpBy());
+        reportIfHeldUp(run);
       }
+    }
+  }
+
+  void reportIfHeldUp(Run run) {
+    if (statusOf(run) instanceof RunWatcher.Running running && running.isHeldUp()) {
+      report(run.id() + ": " + running.heldUpBy());
     }
   }
 

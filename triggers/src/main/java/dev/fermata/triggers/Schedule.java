@@ -67,6 +67,7 @@ record Schedule(
   @Override
   public void plan(Round round) {
     var state = round.state;
+    state.runs.stream().findFirst().ifPresent(round::reportIfHeldUp);
     long due = firstOwed(round.definition, state, round.nowMillis);
     if (due == Timetable.NEVER) {
       state.handledMillis = handled(round.definition, state, round.nowMillis);

@@ -27,6 +27,9 @@ public final class DeedHistory {
   /** What this attempt was started with. Its keys are the first of {@link #sent}. */
   private final SentKeys earlier;
 
+  /** Never true between two commands, and so not stored. */
+  private boolean debtHasShrunk;
+
   DeedHistory(String workflow, SentKeys sent, SentKeys earlier) {
     this.workflow = workflow;
     this.sent = sent.toBuilder();
@@ -100,6 +103,14 @@ public final class DeedHistory {
 
   void waive() {
     sent.setWaived(true);
+    debtHasShrunk = true;
+  }
+
+  /** Returns whether a deed's turn may have come since the last call. */
+  boolean takeNews() {
+    boolean news = debtHasShrunk;
+    debtHasShrunk = false;
+    return news;
   }
 
   /**
@@ -141,6 +152,7 @@ public final class DeedHistory {
 
   private void repeat(int index) {
     sent.getKeysBuilder(index).setRepeated(true);
+    debtHasShrunk = true;
   }
 
   private List<SentKeys.Key> owedAmong(int first) {

@@ -20,8 +20,10 @@ record WithheldDeeds(CallTable table) {
     if (deeds == null) {
       return;
     }
+    boolean owesLess = deeds.takeNews();
     for (var entry : table.open) {
-      if (causeOf(entry) == Cause.OUT_OF_TURN
+      if (owesLess
+          && causeOf(entry) == Cause.OUT_OF_TURN
           && !deeds.isOutOfTurn(entry.delivery().idempotencyKey())) {
         entry.delivery().takeTurn(time);
         released(entry, time);
