@@ -141,7 +141,7 @@ public final class Withholding {
       for (var prepare : workflow.calls().participants.standing()) {
         if (mark.covers(prepare) && Prepares.leavesATrace(prepare)) {
           return fromBackup(
-              ("may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that.")
+              "may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that."
                   .formatted(nameOf(prepare)),
               workflow);
         }
