@@ -46,10 +46,12 @@ public final class ConversionCheck {
     return new ConversionCheck(program, question).verdict();
   }
 
-  /** For a dry run: why the workflow would be paused, at once or at its next deed or commit. */
+  /**
+   * For a dry run: why the workflow would be paused, at once or at its next deed, reply or commit.
+   */
   public static Optional<String> obstacle(Program program, MigrationQuestion question) {
     var check = new ConversionCheck(program, question);
-    return check.difference().or(check::debt);
+    return check.difference().or(check::debt).or(check::doubt);
   }
 
   private Optional<String> difference() {
@@ -62,6 +64,13 @@ public final class ConversionCheck {
         : Optional.of(
             "A rewind has left %d of its calls unused. Unless it makes those again, it is paused as conflict."
                 .formatted(execution.owed().size()));
+  }
+
+  private Optional<String> doubt() {
+    return question.getWasRewound() && execution.doubtsReplies()
+        ? Optional.of(
+            "A rewind has cut off a call or timer. If a reply comes before it has repeated that, it is paused as conflict.")
+        : Optional.empty();
   }
 
   private MigrationVerdict verdict() {

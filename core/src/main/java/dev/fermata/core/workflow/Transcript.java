@@ -112,7 +112,10 @@ final class Transcript {
 
   /** Whether the outside knows of a timeout that this run has not had, and will not repeat. */
   boolean lacksATimeout() {
-    return head.getLostTimeouts() > 0;
+    if (head.getLacksOlderTimers() && isLive && calls.unrepeatedFirings() == 0) {
+      head.clearLacksOlderTimers();
+    }
+    return head.getLostTimeouts() > 0 || head.getLacksOlderTimers();
   }
 
   /** Whether the run is repeating what the outside has already seen the end of. */
@@ -177,7 +180,7 @@ final class Transcript {
 
   /** Adds the line of the next event, which is no old one. */
   void add(Line line) {
-    if (OldLines.isTimeout(line) && lacksATimeout()) {
+    if (OldLines.isTimeout(line) && head.getLostTimeouts() > 0) {
       head.setLostTimeouts(head.getLostTimeouts() - 1);
     }
     write(line, false);
@@ -319,11 +322,14 @@ final class Transcript {
 
     if (!hasHead) {
       // An earlier release may have run it, which kept no transcript.
-      head.setLostTimeouts(calls.unrepeatedFirings());
+      head.setLacksOlderTimers(calls.unrepeatedFirings() > 0);
       hasHead = calls.hasUnusedTimers();
       var _ = noteTold();
     } else if (calls.isWaived(keyOf("reply waiver", head.getWaivers()))) {
-      head.setWaivers(head.getWaivers() + 1).clearLostTimeouts().clearHeldAt();
+      head.setWaivers(head.getWaivers() + 1)
+          .clearLostTimeouts()
+          .clearLacksOlderTimers()
+          .clearHeldAt();
       old.drop(old.size());
       outputs.waive();
       owedReports.clear();

@@ -21,6 +21,13 @@ final class Interview {
     return ask(flow, first) + " " + ask(flow, new Text("confirm?"));
   }
 
+  @Workflow
+  static String restsFirst(Flow flow, Text unused) {
+    flow.read(SharedTypes.A);
+    flow.sleep(Duration.ofDays(1));
+    return flow.receive(REPLIES).body().text();
+  }
+
   private static String ask(Flow flow, Text question) {
     flow.call(ASK, question);
     return flow.receive(REPLIES, Duration.ofDays(1)).map(it -> it.body().text()).orElse("none");

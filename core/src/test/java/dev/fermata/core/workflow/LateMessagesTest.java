@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MigrationQuestion;
 import org.junit.jupiter.api.Test;
 
 class LateMessagesTest {
@@ -49,6 +50,36 @@ class LateMessagesTest {
 
     assertThat(ending.getPause()).isTrue();
     assertThat(ending.getDetail()).contains(Conflicts.OVER_A_REPLY);
+  }
+
+  @Test
+  void theCheckOfAnUpgradeListsIt() {
+    var first = atTheSecondWait();
+    first.settle();
+    var question = MigrationQuestion.newBuilder().setWasRewound(true);
+    question.setHistory(withoutJournalAndTimers(withoutTranscript(first.history())));
+
+    assertThat(ConversionCheck.obstacle(PROGRAM, question.build()).orElse(""))
+        .contains("If a reply comes");
+  }
+
+  @Test
+  void itGoesOnOnceItHasRepeatedItsSleep() {
+    var space = new FakeSpace().with("a", 1, 1);
+    var first = new ExecutionHarness(PROGRAM, "restsFirst", new Interview.Text(""), space);
+    first.settle();
+    first.answer(first.sent.getLast());
+    first.settle();
+    space.with("a", 1, 0).with("a", 2, 1);
+    assertThat(first.rewindIfStale()).isTrue();
+    first.settle();
+
+    var upgraded = new ExecutionHarness(PROGRAM, withoutTranscript(first.history()).build(), space);
+    upgraded.settle();
+    upgraded.answer(first.sent.getLast());
+    upgraded.execution.answer(yes());
+
+    assertThat(upgraded.result()).isEqualTo("\"yes\"");
   }
 
   private static ExecutionHarness atTheSecondWait() {

@@ -8,6 +8,7 @@ import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Batches.Size;
 import dev.fermata.verification.known.Batches.Text;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What rewinds have cut off does not use up the limits on calls and answers. */
@@ -55,6 +56,20 @@ class RewoundLimitsTest {
     boss.next().answer(new Text("x".repeat(LARGE)));
 
     assertThat(run.ending().getDetail()).contains("bytes of outside answers");
+  }
+
+  @Test
+  @KnownBug(number = 1002, failsWith = "how often it is asked")
+  void aQuestionIsAskedOnceHoweverMuchIsCutOff() {
+    var rates = cluster.stub(Batches.RATE, Text.class).answer(_ -> new Text("old"));
+    var _ = start("coolsOff", new Size(8, 0), LARGE, "rate");
+    var settings = List.of("rate", "v1", "v2", "v3", "rate");
+    for (int i = 1; i < settings.size(); i++) {
+      change(boss.next(), settings.get(i - 1), settings.get(i));
+    }
+    cluster.skip(Duration.ofMinutes(59));
+
+    assertThat(rates.requests()).as("how often it is asked").hasSize(1);
   }
 
   @Test

@@ -1,0 +1,74 @@
+package dev.fermata.verification.known;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Mailbox;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Programs that the rule of replies does not yet serve. */
+final class Ambiguities {
+  record Text(String text) {}
+
+  record Price(int cents) {}
+
+  static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("");
+  static final Channels<Text> REPLIES = Channels.named("replies", Text.class);
+  static final Mailbox<Text, Text> BUYER = Mailbox.of("buyer", Text.class, Text.class);
+  static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
+  static final Operation<Text, Text> HOLD = Operation.of("desk", "hold", Text.class).question();
+
+  private Ambiguities() {}
+
+  @Workflow
+  static void coolsOff(Flow flow, Text unused) {
+    flow.read(PRICES);
+    flow.sleep(Duration.ofMinutes(2));
+  }
+
+  /** A new price pauses it, while its race is open. */
+  @Workflow
+  static String racesBesideAConflict(Flow flow, Text unused) {
+    var racers =
+        flow.forkEach(
+            List.of("tuple", "message"),
+            (branch, kind) -> {
+              branch.await(kind.equals("tuple") ? REPLIES.at(flow.id()).take() : BUYER.next());
+              return kind;
+            });
+    flow.call(MAIL, new Text("at " + flow.read(PRICES).cents()));
+    return racers.first(1).getFirst();
+  }
+
+  /** Returns the question whose wait has got a reply. Its input is the key of their channel. */
+  @Workflow
+  static String asksMoreAtANewPrice(Flow flow, Text key) {
+    var questions = new ArrayList<>(List.of("confirm?"));
+    if (flow.read(PRICES).cents() > 0) {
+      questions.addFirst("insurance?");
+    }
+    for (var question : questions) {
+      flow.call(MAIL.question(), new Text(question));
+    }
+    var replies = REPLIES.at(key.text().isEmpty() ? flow.id() : key.text());
+    flow.take(replies);
+    flow.call(HOLD, key);
+    return questions.getFirst();
+  }
+
+  @Workflow
+  static String pollsUntilADeadline(Flow flow, Text unused) {
+    var due = flow.now().plus(Duration.ofMinutes(10));
+    flow.read(PRICES);
+    var reply = "none";
+    while (reply.equals("none") && flow.now().isBefore(due)) {
+      reply = flow.receive(BUYER, Duration.ofMinutes(1)).map(it -> it.body().text()).orElse(reply);
+    }
+    flow.call(HOLD, unused);
+    return reply;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.fermata.verification.known;
+
+import static dev.fermata.verification.known.Ambiguities.BUYER;
+import static dev.fermata.verification.known.Ambiguities.PRICES;
+import static dev.fermata.verification.known.Ambiguities.REPLIES;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.verification.known.Ambiguities.Price;
+import dev.fermata.verification.known.Ambiguities.Text;
+import org.junit.jupiter.api.Test;
+
+class OpenRewindBugsTest {
+  private static final Text YES = new Text("yes");
+
+  private final TestCluster cluster = TestCluster.of(Ambiguities.class);
+  private final Stub<Text, Text> desk = cluster.stub(Ambiguities.HOLD, Text.class);
+  private int cents;
+
+  @Test
+  @KnownBug(number = 803, failsWith = "it still runs")
+  void aWorkflowThatSleepsAfterAChangingPriceEnds() {
+    var run = start("coolsOff", "");
+    for (int minute = 0; minute < 60; minute++) {
+      raiseThePrice();
+    }
+
+    assertThat(run.isRunning() && !run.status().hasPaused()).as("it still runs").isFalse();
+  }
+
+  @Test
+  @KnownBug(number = 944, failsWith = "the question that has the yes")
+  void aReplyThatNoRunHasTakenGoesToNoAddedQuestion() {
+    var run = start("asksMoreAtANewPrice", "");
+    raiseThePrice();
+    desk.answer(it -> it);
+    cluster.put(REPLIES.at(run.id()), YES);
+
+    assertOnlyConfirmed(run);
+  }
+
+  @Test
+  @KnownBug(number = 947, failsWith = "the winner")
+  void aTupleThatCameFirstDuringAPauseBeatsAMessage() {
+    var run = start("racesBesideAConflict", "");
+    raiseThePrice();
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    cluster.put(REPLIES.at(run.id()), YES);
+    run.send(BUYER, "1", YES);
+    run.waive();
+
+    assertThat(run.result(String.class)).as("the winner").isEqualTo("tuple");
+  }
+
+  @Test
+  @KnownBug(number = 1000, failsWith = "the question that has the yes")
+  void aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
+    var run = start("asksMoreAtANewPrice", "ann");
+    cluster.put(REPLIES.at("ann"), YES);
+    raiseThePrice();
+    desk.next().answer(YES);
+
+    assertOnlyConfirmed(run);
+  }
+
+  @Test
+  @KnownBug(number = 1001, failsWith = "why it is paused")
+  void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
+    var run = start("pollsUntilADeadline", "");
+    run.send(BUYER, "1", YES);
+    cluster.skip(ofMinutes(20));
+    raiseThePrice();
+    desk.next().answer(YES);
+    cluster.skip(ofMinutes(20));
+
+    assertThat(run.status().getPaused().getDetail()).as("why it is paused").isEmpty();
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  private Run start(String type, String input) {
+    cluster.stub(Ambiguities.MAIL, Text.class).answer(it -> it);
+    cluster.put(PRICES, new Price(cents));
+    var run = cluster.start(type, new Text(input));
+    cluster.skip(ofMinutes(1).dividedBy(2));
+    return run;
+  }
+
+  private void raiseThePrice() {
+    cluster.put(PRICES, new Price(cents + 1));
+    cluster.take(PRICES, new Price(cents++), 1);
+    cluster.skip(ofMinutes(1));
+  }
+
+  private void assertOnlyConfirmed(Run run) {
+    cluster.skip(ofMinutes(1));
+    if (!run.status().hasPaused()) {
+      assertThat(run.result(String.class))
+          .as("the question that has the yes")
+          .isEqualTo("confirm?");
+    }
+  }
+}
