@@ -7,6 +7,7 @@ import dev.fermata.core.control.Stamps;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.MessageLog;
+import dev.fermata.core.home.state.OldFailures;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.Withholding;
@@ -454,6 +455,9 @@ public final class Home {
   private HomeResponse resume(WorkflowState workflow, HomeCommand command) {
     boolean resumes = workflow.isPaused() && isMeant(workflow, command);
     if (resumes) {
+      if (command.getRetriesOldFailures()) {
+        new OldFailures(workflow).convert();
+      }
       if (command.hasRetry()
           && !CallRetries.takeBack(workflow, command.getRetry(), command.getSendsOnlyNamed())) {
         return refusal(Refusal.NOTHING_TO_RETRY);

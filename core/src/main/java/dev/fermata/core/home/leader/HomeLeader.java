@@ -199,7 +199,7 @@ public final class HomeLeader implements Home.Listener {
       command.addAllIfLabelled(request.getIfLabelledList());
     }
     if (request.hasRetry()) {
-      command.setRetry(request.getRetry());
+      command.setRetry(request.getRetry()).setRetriesOldFailures(true);
     }
     if (request.hasStamp()) {
       command.setStamp(request.getStamp());

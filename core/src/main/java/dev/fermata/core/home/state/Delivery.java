@@ -231,6 +231,27 @@ final class Delivery {
     return past.state().hasGivenAt() ? past.state().getGivenAt() : Long.MAX_VALUE;
   }
 
+  boolean hasGivenAt() {
+    return past.state().hasGivenAt();
+  }
+
+  /** Whether this status, which has closed it, would have been retried but for its attempts. */
+  boolean couldRunOutOn(int status) {
+    return Retries.retries(intent, status)
+        && Retries.isUsedUp(intent, past.state().getFailedStatuses() + 1)
+        && !isPrepare();
+  }
+
+  /**
+   * @param startWallMillis its key's lifetime runs from then, unless a better time is known
+   */
+  void noteUsedUp(long startWallMillis) {
+    past = past.usedUp(true);
+    if (past.firstWallMillis() == 0 && !intent.getQuestion()) {
+      past = past.sentAt(startWallMillis, intent);
+    }
+  }
+
   void setGivenAt(long event) {
     past = past.givenAt(event);
   }

@@ -391,7 +391,11 @@ public final class WorkflowState {
     var entry = calls.find(post.getCall());
     if (entry == null || !entry.hasFailed() || calls.hasAnswer(post)) {
       return record(post, time);
-    } else if (CallRetries.awaitsPost(this, entry.call) && calls.answers.hasRoomFor(post)) {
+    }
+    if (isPaused()) {
+      new OldFailures(this).convert();
+    }
+    if (CallRetries.awaitsPost(this, entry.call) && calls.answers.hasRoomFor(post)) {
       CallRetries.replaceFailure(this, post);
       enter(phase);
       return Receipt.RECORDED;
