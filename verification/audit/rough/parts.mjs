@@ -212,11 +212,7 @@ const PARTS = {
     };
     if (byTheManual) {
       await step(cluster.command, 'backup', backup, ...target);
-      // It lists those that may be paused, and then exits 1. The judge still wants all of them to go on.
-      const { code = 0, stdout, stderr } = await run(cluster.newCommand, ['upgrade', '--check', backup]).catch((failure) => failure);
-      const [verdict, going, running] = /(\d+) of (\d+) running workflows would go on/.exec(stdout + stderr) ?? [];
-      trial.expect('the check exits with 1 if it lists a workflow, and with 0 otherwise', verdict && code === Number(going !== running));
-      trial.note(verdict);
+      await step(cluster.newCommand, 'upgrade', '--check', backup);
     }
     await trial.during(upgrade, async () => {
       if (byTheManual) await step(cluster.command, 'read-only', ...target).then(() => sleep(2500));

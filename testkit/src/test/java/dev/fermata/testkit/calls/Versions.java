@@ -48,6 +48,9 @@ final class Versions {
   boolean readOnly;
   String members = "";
 
+  /** The version that was deployed last. */
+  ByteString jar = ByteString.EMPTY;
+
   private final Path folder;
   private int transactions;
 
@@ -106,7 +109,7 @@ final class Versions {
   }
 
   private void deploy(String source) {
-    var jar = compile(source);
+    jar = compile(source);
     var services = Map.of("desk", "http://desk");
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, services, then));
   }
