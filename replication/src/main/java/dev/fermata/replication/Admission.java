@@ -30,4 +30,14 @@ final class Admission {
     this.round = round;
     this.unanimous = unanimous;
   }
+
+  /**
+   * The latest round that a member has answered in the way that the next step needs. A new number
+   * voids the follower's stop token, so it waits for disks that could also store the fence.
+   */
+  long roundAnsweredBy(FollowerProgress member) {
+    return step == Step.CATCHING_UP
+        ? Math.min(member.storedRound, member.testedRound)
+        : member.storedRound;
+  }
 }

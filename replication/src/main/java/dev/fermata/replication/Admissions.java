@@ -36,6 +36,12 @@ final class Admissions {
   /** A follower that has answered a later round than this has the current fences. */
   private long fencesRound;
 
+  /** Each follower's disk is tested until it has passed in a later round than this. */
+  private long testRound = -1;
+
+  /** The latest such round after which the leader's own disk has finished a write. */
+  private long ownTestedRound = -1;
+
   Admissions(Guard guard, Leadership leadership) {
     this.guard = guard;
     this.leadership = leadership;
@@ -57,14 +63,26 @@ final class Admissions {
     if (admission != null || (follower.storedRound <= fencesRound && entitled)) {
       envelope.setFences(fences);
     }
-    if (admission != null && admission.step != Step.CATCHING_UP) {
+    if (admission != null && admission.step == Step.CATCHING_UP) {
+      testDisksAfter(admission.round);
+    } else if (admission != null) {
       envelope.setAdmit(
           Admit.newBuilder()
               .setStart(follower.start)
               .setIncarnation(admission.incarnation)
               .setProven(admission.step == Step.ADMITTED));
     }
-    return envelope.setToNonVoter(!engine.voters().contains(follower.name));
+    return envelope
+        .setTestsDisk(follower.testedRound <= testRound)
+        .setToNonVoter(!engine.voters().contains(follower.name));
+  }
+
+  private void testDisksAfter(long round) {
+    if (round > testRound) {
+      testRound = round;
+      log.testDisk();
+      log.whenDurable(() -> ownTestedRound = round);
+    }
   }
 
   /** Takes the next step of a follower's admission, if its acknowledgement allows that. */
@@ -77,7 +95,11 @@ final class Admissions {
       return;
     }
     switch (admission.step) {
-      case CATCHING_UP -> number(follower, admission, reply.getIncarnation());
+      case CATCHING_UP -> {
+        if (ownTestedRound >= admission.round) {
+          number(follower, admission, reply.getIncarnation());
+        }
+      }
       case NUMBERED -> {
         if (reply.getIncarnation() == admission.incarnation) {
           fence(follower, admission);
@@ -120,23 +142,26 @@ final class Admissions {
   private boolean othersHaveAnswered(Admission admission, FollowerProgress newcomer) {
     long round = admission.round;
     if (admission.unanimous
-        && allHaveAnswered(guard.elections.unanimityMembers(), round, newcomer)) {
+        && allHaveAnswered(guard.elections.unanimityMembers(), admission, newcomer)) {
       return true;
     }
     // A member whose removal is not yet committed could still win with a forgotten vote.
     return engine.areMembersCommitted()
-        && allHaveAnswered(membersToHear(newcomer, round), round, newcomer)
-        && (witnessedRound(newcomer) > round
+        && allHaveAnswered(membersToHear(newcomer, round), admission, newcomer)
+        && (witnessedRound(admission, newcomer) > round
             || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY));
   }
 
   /** A proxy shares its holder's disk, so a majority of disks must have answered as well. */
-  private long witnessedRound(FollowerProgress newcomer) {
+  private long witnessedRound(Admission admission, FollowerProgress newcomer) {
     var witnessed =
         leadership.byVoter(
             Long.MAX_VALUE,
-            f -> f == newcomer ? 0 : Math.max(f.proxyRound, f.proven ? f.storedRound : 0));
-    var stored = leadership.byVoter(Long.MAX_VALUE, f -> f.storedRound);
+            f ->
+                f == newcomer
+                    ? 0
+                    : Math.max(f.proxyRound, f.proven ? admission.roundAnsweredBy(f) : 0));
+    var stored = leadership.byVoter(Long.MAX_VALUE, admission::roundAnsweredBy);
     return Math.min(
         guard.quorums.reachedByWitnesses(witnessed), guard.quorums.reachedByMajority(stored));
   }
@@ -156,10 +181,11 @@ final class Admissions {
     return votes ? members.filter(member -> byProxy.applyAsLong(member) <= round) : members;
   }
 
-  private boolean allHaveAnswered(Stream<String> names, long round, FollowerProgress newcomer) {
+  private boolean allHaveAnswered(
+      Stream<String> names, Admission admission, FollowerProgress newcomer) {
     return names
         .filter(name -> !name.equals(host.self))
         .map(leadership::follower)
-        .allMatch(other -> other == newcomer || other.storedRound > round);
+        .allMatch(other -> other == newcomer || admission.roundAnsweredBy(other) > admission.round);
   }
 }

@@ -122,12 +122,15 @@ final class CopyIntake {
     admission.release();
   }
 
-  void catchUpFrom(String leader, long heldByMajority) {
+  void catchUpFrom(String leader, long floor, boolean majorityHoldsFloor) {
+    if (receiver != null && receiver.isOfAStateBelow(floor)) {
+      abandon(); // The log no longer continues it, so another copy would have to follow.
+    }
     repair.onCopyOffered(leader);
     needsCopyAt = state.committed().index();
     // A majority holds an entry after this whole log, and so all that the state holds.
     boolean expendable =
-        heldByMajority > log.last() && state.store().savedIndex() > StateStore.GENESIS;
+        majorityHoldsFloor && floor > log.last() && state.store().savedIndex() > StateStore.GENESIS;
     if (mayBeginCopy(expendable && !state.store().isUnreadable())) {
       receiver = new CopyReceiver(host, group, leader, List.of(), 0, install);
     }

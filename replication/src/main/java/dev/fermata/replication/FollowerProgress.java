@@ -38,6 +38,9 @@ final class FollowerProgress {
   /** The same for the proxy of a follower that has stopped. */
   long proxyRound;
 
+  /** The latest round after which the follower's disk has finished a write that was asked for. */
+  long testedRound;
+
   /** When the follower last gave an answer that counts towards the leader's quorum check. */
   long countedAt;
 

@@ -51,9 +51,10 @@ final class Guard implements Engine.Listener {
     /**
      * The leader has trimmed entries that this replica lacks, so the replica must copy the state.
      *
-     * @param heldByMajority an index that a majority of the voters holds now, or 0
+     * @param floor the leader's log starts above this index
+     * @param majorityHoldsFloor whether a majority of the voters holds that index now
      */
-    void needsCopyFrom(String leader, long heldByMajority);
+    void needsCopyFrom(String leader, long floor, boolean majorityHoldsFloor);
 
     /** An entry that the log should have could not be read. */
     void onUnreadable(long index);
@@ -289,9 +290,13 @@ final class Guard implements Engine.Listener {
       if (!log.isStalled()) {
         envelopes.sendNow(leader, answer.setFencesUnsynced(!log.areFencesDurable()), false);
       }
+      if (handling.getTestsDisk()) {
+        envelopes.sendWhenDurable(leader, answer.setDiskWorks(true));
+      }
       return;
     }
     hasCaughtUp |= success.getLastLogIndex() >= handling.getAppend().getCommit();
+    answer.setDiskWorks(handling.getTestsDisk());
     answer.setAccepted(
         Accepted.newBuilder()
             .setIndex(success.getLastLogIndex())
@@ -302,7 +307,7 @@ final class Guard implements Engine.Listener {
   private void reject(String leader, AppendEntriesFailureResponse failure) {
     Append append = handling.getAppend();
     if (append.getFloor() > engine.commit() && handling.getTerm() == log.term()) {
-      owner.needsCopyFrom(leader, append.getMajorityHoldsFloor() ? append.getFloor() : 0);
+      owner.needsCopyFrom(leader, append.getFloor(), append.getMajorityHoldsFloor());
     }
     var rejected =
         Rejected.newBuilder()

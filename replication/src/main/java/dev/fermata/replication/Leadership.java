@@ -214,6 +214,10 @@ final class Leadership {
       follower.admission = null;
       follower.heldIndex = 0;
       follower.storedRound = 0;
+      follower.testedRound = 0;
+    }
+    if (reply.getDiskWorks()) {
+      follower.testedRound = Math.max(follower.testedRound, round);
     }
     if (!reply.getFencesUnsynced()) {
       follower.storedRound = Math.max(follower.storedRound, round);

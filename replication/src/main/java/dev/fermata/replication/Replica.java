@@ -446,8 +446,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   @Override
-  public void needsCopyFrom(String leader, long heldByMajority) {
-    copies.catchUpFrom(leader, heldByMajority);
+  public void needsCopyFrom(String leader, long floor, boolean majorityHoldsFloor) {
+    copies.catchUpFrom(leader, floor, majorityHoldsFloor);
   }
 
   /**

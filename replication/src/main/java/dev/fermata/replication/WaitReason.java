@@ -36,7 +36,8 @@ final class WaitReason {
       return keeper(guard, token.getNode())
           + (guard.admitsByMajority()
               ? ", or for a proven majority of the other replicas, or all of them"
-              : ", or for all the other replicas");
+              : ", or for all the other replicas")
+          + ". If one is gone for good, start a blank node under its id";
     }
     String doubt =
         token == null

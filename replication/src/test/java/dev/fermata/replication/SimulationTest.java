@@ -6,8 +6,10 @@ import dev.fermata.replication.Simulation.Faults;
 import dev.fermata.replication.Simulation.Outcome;
 import dev.fermata.replication.host.Settings;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -64,47 +66,35 @@ class SimulationTest {
   @ParameterizedTest(name = "{0} replicas")
   @ValueSource(ints = {3, 5})
   void norWhenIsolatedVotersMeetOldDisksAfterAMove(int size) {
-    var failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-            .parallel()
-            .boxed()
-            .flatMap(
-                seed ->
-                    apart(seed, () -> new MembershipFaults(seed, size, Settings.TINY).run())
-                        .stream()
-                        .map(failure -> "seed " + seed + ": " + failure));
-
-    assertThat(failures.toList()).isEmpty();
+    assertThat(failuresOf(seed -> new MembershipFaults(seed, size, Settings.TINY).run())).isEmpty();
   }
 
   @Test
   void norWhenNodesStopStayAwayAndChangeMachines() {
-    var failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-            .parallel()
-            .boxed()
-            .flatMap(
-                seed ->
-                    apart(seed, () -> new MachineWalk(seed, Settings.TINY).run()).stream()
-                        .map(failure -> "seed " + seed + ": " + failure));
-
-    assertThat(failures.toList()).isEmpty();
+    assertThat(failuresOf(seed -> new MachineWalk(seed, Settings.TINY).run())).isEmpty();
   }
 
   @ParameterizedTest(name = "{0} replicas, {1} spare")
   @CsvSource({"3, 0", "5, 0", "5, 1"})
   void norWhenSeveralAreEvictedAtOnce(int size, int spares) {
-    var failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-            .parallel()
-            .boxed()
-            .flatMap(
-                seed ->
-                    apart(seed, () -> new EvictionWalk(seed, size, spares, Settings.TINY).run())
-                        .stream()
-                        .map(failure -> "seed " + seed + ": " + failure));
+    assertThat(failuresOf(seed -> new EvictionWalk(seed, size, spares, Settings.TINY).run()))
+        .isEmpty();
+  }
 
-    assertThat(failures.toList()).isEmpty();
+  @ParameterizedTest(name = "{0} replicas")
+  @ValueSource(ints = {3, 5})
+  void aSoundMajorityNeedsNeitherTheOthersNorAnOperator(int size) {
+    assertThat(failuresOf(seed -> new MajorityWalk(seed, size, Settings.TINY).run())).isEmpty();
+  }
+
+  private static List<String> failuresOf(LongFunction<Set<String>> walk) {
+    return LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .parallel()
+        .boxed()
+        .flatMap(
+            seed ->
+                apart(seed, () -> walk.apply(seed)).stream().map(it -> "seed " + seed + ": " + it))
+        .toList();
   }
 
   @Test

@@ -209,6 +209,40 @@ class SoundMajorityTest {
     assertThat(s.writeOn("AB")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "C"})
+  void anAdmissionThatAHungDiskWouldBlockVoidsNoToken(String hung) {
+    s = Script.withStore(3);
+    s.stopCleanly(s.b);
+    s.server(hung).disk.setHangs(true);
+    s.store.reachable = false;
+    s.b.restart(MemoryDisk::cutPower);
+    s.runFor(3000);
+
+    s.store.reachable = true;
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  /** The log is trimmed during the copy, since it outgrows the state. */
+  @Test
+  void aCopyThatTheLogNoLongerContinuesIsNotFinished() {
+    s.c.stop(MemoryDisk::wipe);
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+    s.c.start(false);
+    assertThat(s.runUntil(() -> s.figure("COPY_STARTED") > 0, 5000)).isTrue();
+    for (int i = 0; i < 200; i++) {
+      s.leaders().getFirst().hashMachine.write(100, 4000);
+    }
+    s.runFor(3000);
+
+    s.expectWhole("ABC");
+    assertThat(s.figure("COPY_FINISHED")).isOne();
+    assertThat(s.figure("COPY_ABANDONED")).isPositive();
+  }
+
   private List<Server> all(String names) {
     return Script.names(names).stream().map(s::server).toList();
   }

@@ -173,6 +173,10 @@ public final class CopyReceiver {
     return receivedBytes > 0;
   }
 
+  public boolean isOfAStateBelow(long index) {
+    return hasBegun() && applied.getIndex() < index;
+  }
+
   /** Whether the copy has timed out. With {@code aBetterSource}, a young copy times out sooner. */
   public boolean isStuck(boolean aBetterSource) {
     long taken = progressAt - beganAt;
