@@ -92,6 +92,13 @@ final class Disks {
     return true;
   }
 
+  boolean hang(ActiveFault active) {
+    var disk = active.victim.disk;
+    disk.setHangs(true);
+    active.atEnd(() -> disk.setHangs(false));
+    return true;
+  }
+
   /**
    * Makes syncs fail, which ends the process. If it makes none, it is killed when the fault ends.
    */

@@ -35,6 +35,8 @@ public enum Fault {
   REORDERING,
   RESET,
   SLOW_DISK,
+  /** No write ends, while the node goes on answering. */
+  HUNG_DISK,
   FAILED_SYNC,
   WIPE,
   ROLLBACK,
@@ -55,6 +57,12 @@ public enum Fault {
   STOPPED_TWIN,
   /** One node stays away until it is dropped, and then another loses its power. */
   ABSENCE,
+  /** Several nodes stop cleanly, at once or in turn, and some return after a reboot. */
+  EVICTIONS,
+  /** A node's current disk goes to another machine, often one that has its earlier marks. */
+  VOLUME_MOVE,
+  /** Evictions, while the token store is slow and fails some requests or all. */
+  TOKEN_STORE,
   ADDITION,
   DRAIN,
   /** A machine is lost for good, and a new one is added. */

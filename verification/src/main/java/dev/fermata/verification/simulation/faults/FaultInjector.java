@@ -28,7 +28,13 @@ public final class FaultInjector {
 
   /** These take several steps, each of which needs time to work. */
   private static final Set<Fault> LENGTHY =
-      EnumSet.of(Fault.TWIN, Fault.NEW_CONTAINER, Fault.STOPPED_TWIN, Fault.ABSENCE);
+      EnumSet.of(
+          Fault.TWIN,
+          Fault.NEW_CONTAINER,
+          Fault.STOPPED_TWIN,
+          Fault.ABSENCE,
+          Fault.EVICTIONS,
+          Fault.HUNG_DISK);
 
   /** Where a fault does most harm: on the node that has just taken a step of a protocol. */
   private static final List<CoveragePoint> MOMENTS =
@@ -166,6 +172,7 @@ public final class FaultInjector {
       case REORDERING -> Partitions.reorder(active);
       case RESET -> Partitions.reset(active);
       case SLOW_DISK -> disks.slow(active);
+      case HUNG_DISK -> disks.hang(active);
       case FAILED_SYNC -> disks.failSyncs(active);
       case WIPE -> disks.wipe(active);
       case ROLLBACK -> disks.rollBack(active);
@@ -178,6 +185,9 @@ public final class FaultInjector {
       case NEW_CONTAINER -> machines.newContainer(active);
       case STOPPED_TWIN -> machines.stoppedTwin(active);
       case ABSENCE -> machines.absence(active);
+      case EVICTIONS -> machines.evictions(active);
+      case VOLUME_MOVE -> machines.moveVolume(active);
+      case TOKEN_STORE -> machines.evictionsWithABadStore(active);
       case ADDITION -> operator.add(random.chance(0.8));
       case DRAIN -> operator.drain(victim);
       case REPLACEMENT -> operator.replace(victim);
@@ -195,7 +205,16 @@ public final class FaultInjector {
       case CRASH, POWER_CUT, BLACKOUT, OUTAGE, FAILED_SYNC -> Event.Fault.Kind.CRASH;
       case WIPE, ROLLBACK, CORRUPTION, STATE_ROT, LOG_ROT, REPLACEMENT -> Event.Fault.Kind.CRASH;
       case RELOCATION, TWIN, NEW_CONTAINER, STOPPED_TWIN, ABSENCE -> Event.Fault.Kind.CRASH;
-      case PAUSE, STALL, THROTTLE, DELAY, SLOW_DISK, TRAP, LEADER_CUT_OFF, STALE_LEADER ->
+      case EVICTIONS, VOLUME_MOVE, TOKEN_STORE -> Event.Fault.Kind.CRASH;
+      case PAUSE,
+          STALL,
+          THROTTLE,
+          DELAY,
+          SLOW_DISK,
+          HUNG_DISK,
+          TRAP,
+          LEADER_CUT_OFF,
+          STALE_LEADER ->
           Event.Fault.Kind.FREEZE;
       case ISOLATION, SPLIT, ONE_WAY, PARTIAL, BROKEN_LINK, LOSS, REORDERING, RESET ->
           Event.Fault.Kind.FREEZE;

@@ -26,6 +26,9 @@ final class Machines {
   /** Machines that each node has left, which have not rebooted since. */
   private final Map<Computer, List<Machine>> left = new HashMap<>();
 
+  /** The machine that each node's volume was last taken from, with its marks. */
+  private final Map<Computer, MemoryDisk> vacated = new HashMap<>();
+
   private final Set<Computer> twinned = new HashSet<>();
 
   Machines(SimulatedCluster fleet, Disks disks) {
@@ -123,14 +126,55 @@ final class Machines {
     return !down.isEmpty();
   }
 
+  boolean evictions(ActiveFault active) {
+    var victims = random.chance(0.5) ? fleet.all() : random.some(fleet.all());
+    for (var victim : victims) {
+      Runnable exit = random.chance(0.5) ? victim::cutPower : victim::crash;
+      long awayMillis = random.scale(1, active.millis);
+      active.after(
+          random.scale(1, active.millis / 2), () -> stopCleanly(active, victim, exit, awayMillis));
+    }
+    return victims.stream().anyMatch(Computer::isUp);
+  }
+
+  boolean evictionsWithABadStore(ActiveFault active) {
+    var store = fleet.tokenStore;
+    if (store == null) {
+      return false;
+    }
+    store.setConditions((int) random.scale(20, 4_000), random.pick(List.of(0.2, 0.7, 1.0)));
+    active.atEnd(() -> store.setConditions(20, 0));
+    return evictions(active);
+  }
+
+  /** No data is lost, so any number of volumes may move. */
+  boolean moveVolume(ActiveFault active) {
+    var victim = active.victim;
+    if (!disks.hasItsData(victim)) {
+      return false;
+    }
+    victim.crash();
+    var volume = victim.backUp();
+    var next =
+        vacated.computeIfAbsent(victim, _ -> new MemoryDisk(fleet.world.scheduler.newRandom()));
+    next.restore(volume.disk());
+    vacated.put(victim, victim.moveTo(new Machine(next, volume.records())).disk());
+    active.midway(victim::start);
+    active.atEnd(victim::start);
+    return true;
+  }
+
   /** Stops the victim, and starts it again soon after {@code exit}. */
   private void stopCleanly(ActiveFault active, Runnable exit) {
-    var victim = active.victim;
+    stopCleanly(active, active.victim, exit, random.scale(1, 300));
+  }
+
+  private void stopCleanly(ActiveFault active, Computer victim, Runnable exit, long awayMillis) {
     var loops = victim.loops();
     victim.stopCleanly(
         () -> {
           exit.run();
-          active.after(random.scale(1, 300), victim::start);
+          active.after(awayMillis, victim::start);
         });
     active.atEnd(
         () -> {

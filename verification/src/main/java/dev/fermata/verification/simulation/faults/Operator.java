@@ -115,6 +115,10 @@ final class Operator {
       afterFaults();
       return;
     }
+    if (lost.stream().noneMatch(this::makesAReplicaAskForHelp)) {
+      afterFaults();
+      return;
+    }
     fleet.world.trace(() -> "the operator vouches");
     fleet.world.reach(CoveragePoint.DISK_TRUSTED);
     fleet.all().stream()
@@ -123,9 +127,17 @@ final class Operator {
     fleet.world.scheduler.after(READ_STATUS_AFTER_MILLIS, this::replaceGoneTokenHolders);
   }
 
+  /** Any other wait is the cluster's to end. */
+  private boolean makesAReplicaAskForHelp(Computer gone) {
+    return reportsOfGroupsOn(gone)
+        .map(Log.Report::waitingFor)
+        .anyMatch(
+            reason -> reason.contains("gone for good") || reason.contains("unsafe-trust-disk"));
+  }
+
   /** A trusted disk still waits for the holder of its token, or else for every other voter. */
   private void replaceGoneTokenHolders() {
-    if (lost.stream().anyMatch(this::holdsTheTokenOfATrustedDisk)) {
+    if (lost.stream().anyMatch(this::sharesAGroupWithADiskThatAwaitsItsHolder)) {
       startBlank(List.copyOf(lost));
     }
   }
@@ -136,9 +148,9 @@ final class Operator {
     gone.forEach(Computer::revive);
   }
 
-  private boolean holdsTheTokenOfATrustedDisk(Computer gone) {
+  private boolean sharesAGroupWithADiskThatAwaitsItsHolder(Computer gone) {
     return reportsOfGroupsOn(gone)
-        .anyMatch(it -> it.waitingFor().contains("but " + gone.id + " must give up its token"));
+        .anyMatch(it -> it.waitingFor().contains("must give up its token, and must count"));
   }
 
   private Stream<Log.Report> reportsOfGroupsOn(Computer computer) {

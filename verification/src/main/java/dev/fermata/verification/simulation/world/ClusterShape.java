@@ -93,6 +93,11 @@ public record ClusterShape(
     return last < shards ? OptionalInt.of(last) : OptionalInt.empty();
   }
 
+  /** Half of the runs have one. */
+  boolean hasTokenStore() {
+    return (shards + maxLanes) % 2 == 0;
+  }
+
   /** How many disks may be lost at a time. */
   public int minority() {
     return replicas / 2;

@@ -12,6 +12,7 @@ import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.ReplicaEvent;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.memory.MemoryDisk;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,9 @@ public final class Computer {
             : dev.fermata.replication.host.Settings.DEFAULT;
     var replicas = new Replicas(id, loop, disk.mount(loop), limits);
     replicas.countWith(this::onEvent);
+    if (fleet.tokenStore != null) {
+      replicas.keepTokensIn(new TokenStore(fleet.tokenStore.on(loop), "", () -> "cluster", id));
+    }
     if (fleet.shape.microsPerTask() > 0) {
       loop.slowDown(fleet.shape.microsPerTask());
     }

@@ -29,6 +29,7 @@ public final class SimulatedCluster {
   public final Links links;
   public final AppliedLog appliedLog;
   public final PurgeLimit purges;
+  public final @Nullable MemoryObjects tokenStore;
 
   final MemoryNetwork network;
   final Function<Loop, CallTransport> outside;
@@ -51,6 +52,10 @@ public final class SimulatedCluster {
     this.appliedLog = new AppliedLog(world, purges);
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
+    this.tokenStore =
+        shape.hasTokenStore()
+            ? new MemoryObjects(world.scheduler, world.scheduler.newRandom())
+            : null;
     network.setConditions(links);
     links.impose(this::checkSize);
     for (int n = 0; n < shape.stores() + shape.workers(); n++) {
