@@ -2,6 +2,7 @@ package dev.fermata.core.worker;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.tuple.Namespace;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -48,7 +49,9 @@ final class ActiveRuns {
   /** What each run is charged, oldest first. */
   private final RunList charges = new RunList();
 
-  private final SequencedMap<String, Waiting> waiting = new LinkedHashMap<>();
+  /** The namespaces take turns. None has an empty line. */
+  private final SequencedMap<Namespace, SequencedMap<String, Waiting>> waiting =
+      new LinkedHashMap<>();
 
   ActiveRuns(MemoryBudget budget) {
     memory = budget.open(MemoryBudget.Use.ACTIVE_RUNS);
@@ -118,20 +121,33 @@ final class ActiveRuns {
 
   /** A workflow that waits already keeps its place. */
   void enqueue(Waiting workflow) {
-    waiting.merge(workflow.workflow, workflow, Waiting::and);
+    waiting
+        .computeIfAbsent(Namespace.of(workflow.workflow), _ -> new LinkedHashMap<>())
+        .merge(workflow.workflow, workflow, Waiting::and);
   }
 
   void dequeue(String workflow) {
-    waiting.remove(workflow);
+    var line = waiting.get(Namespace.of(workflow));
+    if (line != null && line.remove(workflow) != null && line.isEmpty()) {
+      waiting.remove(Namespace.of(workflow));
+    }
   }
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
   }
 
-  /** Removes the workflow that has waited longest, if there is room for it. */
+  /** Removes the next namespace's oldest workflow, if there is room for it. */
   @Nullable Waiting admitNext() {
-    return hasWaiting() && hasRoom() ? waiting.pollFirstEntry().getValue() : null;
+    if (!hasWaiting() || !hasRoom()) {
+      return null;
+    }
+    var line = waiting.pollFirstEntry();
+    var next = line.getValue().pollFirstEntry().getValue();
+    if (!line.getValue().isEmpty()) {
+      waiting.putLast(line.getKey(), line.getValue());
+    }
+    return next;
   }
 
   private boolean hasRoom() {

@@ -1,5 +1,7 @@
 package dev.fermata.node.sandbox;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.continuations.loader.ClassFiles;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.SandboxServer;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
@@ -9,6 +11,7 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.util.zip.ZipInputStream;
 
 /** A sandbox process. It answers requests on its standard input, and ends with its node. */
 public final class SandboxMain {
@@ -28,15 +31,17 @@ public final class SandboxMain {
     for (SandboxRequest request;
         (request = SandboxRequest.parseDelimitedFrom(System.in)) != null; ) {
       var response = server.serve(request);
-      (response.hasLoaded() ? weighed(response) : response).writeDelimitedTo(out);
+      (response.hasLoaded() ? weighed(response, request.getJar()) : response).writeDelimitedTo(out);
       out.flush();
     }
   }
 
-  private static SandboxResponse weighed(SandboxResponse loaded) {
+  /** The JAR is in the heap too, packed and unpacked, but has limits of its own. */
+  private static SandboxResponse weighed(SandboxResponse loaded, ByteString jar) {
+    long jarBytes = jar.size() + unpackedBytes(jar);
     System.gc();
     var runtime = Runtime.getRuntime();
-    if (runtime.totalMemory() - runtime.freeMemory() <= MAX_PROGRAM_BYTES) {
+    if (runtime.totalMemory() - runtime.freeMemory() - jarBytes <= MAX_PROGRAM_BYTES) {
       return loaded;
     }
     var overrun =
@@ -45,6 +50,18 @@ public final class SandboxMain {
             .setLocation("its static fields")
             .setLimit((MAX_PROGRAM_BYTES >> 20) + " MiB");
     return SandboxResponse.newBuilder().setOverrun(overrun).build();
+  }
+
+  private static long unpackedBytes(ByteString jar) {
+    long bytes = 0;
+    try (var zip = new ZipInputStream(jar.newInput())) {
+      while (bytes < ClassFiles.MAX_UNPACKED_BYTES && zip.getNextEntry() != null) {
+        bytes += zip.skip(ClassFiles.MAX_UNPACKED_BYTES - bytes);
+      }
+      return bytes;
+    } catch (IOException | IllegalArgumentException _) {
+      return 0; // The loader has refused it.
+    }
   }
 
   private static void halt() {

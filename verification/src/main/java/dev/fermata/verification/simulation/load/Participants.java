@@ -255,6 +255,7 @@ final class Participants {
   }
 
   /** The status is null if it has been purged. */
+  /** Gives null once it is purged. Its id may then have gone to a workflow of another type. */
   private void withStatus(String workflow, Consumer<@Nullable Status> then) {
     clients
         .get()
@@ -262,7 +263,11 @@ final class Participants {
             "the status of " + workflow,
             (lane, answered) -> lane.clientService().status(workflow, 0, answered),
             outcome ->
-                then.accept(outcome instanceof Outcome.Done<Status>(var status) ? status : null));
+                then.accept(
+                    outcome instanceof Outcome.Done<Status>(var status)
+                            && status.getType().equals(TYPE)
+                        ? status
+                        : null));
   }
 
   private List<Prepare> preparesOf(String workflow) {
