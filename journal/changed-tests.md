@@ -811,3 +811,26 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | `OpenApiIT.everyRouteButTheConsolesIsDescribed` | `…WithItsScope` | The same comparison, and one more for each route's scope. |
 | `TokensTest` compared a verdict's role | Also its holder, and that it has no namespace | It compares more. |
 | `BodyAggregatorTest`, `ListedRunsTest`, `TakeoverTest`, `LateRequestsTest`, `ArchiveTest` | They pass a scope, or the default namespace | No assertion changed. |
+
+## The transcript
+
+| Old | New | Second reader |
+| --- | --- | --- |
+| Twenty cases in `ChangedOrdersTest`, `LatecomersTest`, `RefundsTest`, `ReplacedItemsTest`, `OrdersTest`, `RacesTest`, `RewindsTest`, `LateCrowdTest`, `TimedOutWaitsTest` and `MessagesTest` expected a pause | They demand the commit, with the old winner. `RandomListenersTest` has the race of a call against a timer again | Stricter. `LateCrowdTest` no longer crosses a limit |
+| Cases of `TimedOutWaitsTest`, `CatchingUpTest`, `MessagesTest` and `RewindsTest` committed after a changed conversation | They expect a pause | That is the accepted price |
+| `TimedOutWaitsTest.aWorkflowGoesOnOnceTheLateTupleIsTakenAway` resumed | It waives | **Weaker** |
+| `ReplyDuringARewindTest.aLoopThatRunsOutOfTime…` committed unattended | It needs a waiver. The old demand is the test of open bug 1001 | **Weaker** |
+| The simulation's `Repairs` excused a pause over a reply if the program had two waits | It excuses one wait too, but no longer a listener that reminds | **Weaker** in the first, stricter in the second |
+| `ExecutionHarness.sent` and `WorkerStoriesTest` counted memos as calls | They leave out lasting memos | Slightly looser, and acceptable. The stories were not read |
+| `PurchaseCostTest` allowed 66,000 bytes | 75,000, since the check costs about 7,000 | Not read |
+
+## Consumers, restores and the lease
+
+| Old | New | Second reader |
+| --- | --- | --- |
+| Three cases of `RestoredDeedsTest`, one of `UnknownOutcomesTest` and one of `SharedKeyLifetimeTest` expected a deed to leave | They demand the pause first, and then the same | As strict, or stricter |
+| `SharedKeyLifetimeTest.aKeyThatTheListHasNoRoomFor…` | Its 40 deeds now fit. `ConsumerDeedsTest` has the overflow | It did not check the latter |
+| `TriggersTest` expected a delete to drop 10,000 runs, which was bug 828 | It keeps the bound. The clean-up is checked on 50 runs | **Slightly weaker** |
+| Six probes of `ReservationsTest` used a blocking take | They use `tryTake`, and blocking takes must wait and commit | As strict |
+| `ArchiveTest` and `ArchiveUpkeepTest` demanded commits for a minute without the store | The store refuses writes and answers reads. `FenceTest` has the store that is away | Fair, with the same assertions |
+| The simulation's new `Till` counted all deeds and attempts | It leaves out those of a cluster after its story ends, and attempts that got only 429 | The first is right. The second is **slightly weaker** |
