@@ -15,6 +15,8 @@ that was busy with other work; the pages say which.
 | [Timed-out waits](timed-out-waits.md) | What they claim, and why a late reply stays with the later wait |
 | [Messages](messages.md) | Why a message is an answer and a reply a call, and what rewinds and migrations do to both |
 | [Messages and restarted timers](late-messages.md) | How a message keeps its place behind the timeouts that a rewind has undone |
+| [The transcript](transcript.md) | One check for all that reaches a rewound run, in place of the rules for late tuples and messages |
+| [What a migration compares](what-a-migration-compares.md) | One rule, and who checks each part of it |
 | [Starving waits](starving-waits.md) | What a sleep costs that starts again, and how a workflow says so |
 | [Simulating rewinds](simulating-rewinds.md) | Judging deeds and timers by what services saw |
 | [Retries](retries.md) | One key for all attempts, a retry budget that stopped a working service, odd responses, and two attempts at the p99 with unfriendly suppliers |
@@ -70,6 +72,7 @@ that was busy with other work; the pages say which.
 | [Six machines, and 300 cores](six-and-many-machines.md) | Bytes and not packets, uneven leads, and where one item stops. [The earlier figures](earlier-scale-page.md) |
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
+| [Attempts as one history](attempts-as-one-history.md) | Why a consumer's attempts owe each other's deeds |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |
 | [Earlier scenario runs](earlier-scenario-runs.md) | The scenarios before this design |
 | [The scenarios while this design was built](earlier-scenario-runs-mixed.md) | Crowds, stalls, retries and large shards, mostly on 12 cores, each at its own commit |
@@ -150,4 +153,5 @@ that was busy with other work; the pages say which.
 | [Namespaces](namespaces.md) | A prefix on stored names, and grants outside the interpreter |
 | [Backup](backup.md) | A cut at one position |
 | [The archive](archive.md) | A backup that goes on, a standby, and deeds that wait for a cut |
+| [One cluster acts at a time](archive-lease.md) | The lease, and why every cluster with an archive pays for it |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |

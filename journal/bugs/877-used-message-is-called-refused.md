@@ -8,6 +8,7 @@
 Answering 202 to such a repeat would have needed no new field, but a client that obeys "send it again to go on waiting" would then poll for ever.
 
 **The same mistake elsewhere.** After a try that got no answer, a `forgotten`, a 401 or a 403 says nothing of that try. A write now ends in `UnknownOutcomeException` there.
+The first fix missed the later polls of `run` and `ask`, which follow a write that has certainly happened. A second reader saw that.
 
 **Test.** `TrueOutcomesTest`. The simulation's correspondents now take a message's fate from the typed answer, so its checker judges that.
 

@@ -86,7 +86,9 @@ final class Nodes implements AutoCloseable {
 
   /** The same for a later request of a call. That has had effects, so it never ends as unsent. */
   CompletableFuture<HttpResponse<byte[]>> continueWith(Request request) {
-    return begin(new Call(request, System.nanoTime(), false));
+    var call = new Call(request, System.nanoTime(), false);
+    call.inDoubt = call.mayHaveWritten = request.workflow() != null;
+    return begin(call);
   }
 
   /**
@@ -153,8 +155,12 @@ final class Nodes implements AutoCloseable {
     /** Whether a try may have reached a node, and has had no definite answer. */
     private boolean inDoubt;
 
+    /** Whether this is a write, or asks how an earlier one has turned out. */
+    private boolean mayHaveWritten;
+
     Call(Request request, long beganNanos, boolean isChange) {
       this.isChange = isChange;
+      this.mayHaveWritten = !request.onlyReads();
       this.beganNanos = beganNanos;
       this.request = request;
     }
@@ -250,7 +256,7 @@ final class Nodes implements AutoCloseable {
     private boolean rulesOutEarlierTries(HttpResponse<byte[]> refusal) {
       boolean isUnjudged =
           refusal.statusCode() == 401 || refusal.statusCode() == 403 || says(refusal, "forgotten");
-      return !isChange && (request.onlyReads() || !isUnjudged);
+      return !isChange && !(mayHaveWritten && isUnjudged);
     }
 
     private void retry(Endpoint node, String why, Duration retryAfter) {

@@ -70,6 +70,10 @@ class TrueOutcomesTest {
     assertThatThrownBy(() -> client.send("a", APPROVE, "m", YES))
         .isInstanceOf(UnknownOutcomeException.class);
 
+    answerWith("{\"id\": \"a\", \"state\": \"running\"}", 202, 401);
+    assertThatThrownBy(() -> client.run("a", "buy", YES, Integer.class))
+        .isInstanceOf(UnknownOutcomeException.class);
+
     answerWith("{}", 503, 401, 401);
     assertThatThrownBy(() -> client.start("a", "buy", YES))
         .isInstanceOf(UnknownOutcomeException.class);
