@@ -118,6 +118,17 @@ class RepliesTest {
   }
 
   @Test
+  void aRunThatRepeatsATimerCanBeMigrated() {
+    start("awaitsAPayment", "message", "cheap", 11);
+    reply("paid");
+    finishAt("dear");
+    cluster.redeploy(Orders.class, Conversations.class);
+    run.migrate();
+
+    assertThat(run.result(String.class)).isEqualTo("overdue");
+  }
+
+  @Test
   void aLabelTellsEqualCallsApart() {
     start("asksApproversAlike", "tuple", "cheap", 11);
     reply("yes");
