@@ -48,8 +48,8 @@ class CyclesTest {
       }
       static class Knot {
         boolean loose = true;
-        Set<Integer> set = new TreeSet<>((a, b) -> !loose && this.set.size() < 3 ? 0 : a - b);
-        Knot() { set.addAll(List.of(1, 2, 3)); loose = false; }
+        Queue<Integer> heap = new PriorityQueue<>((a, b) -> !loose && this.heap.size() < 3 ? b - a : a - b);
+        Knot() { heap.addAll(List.of(1, 2, 3)); loose = false; }
       }
       """;
 

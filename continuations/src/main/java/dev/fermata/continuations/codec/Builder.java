@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The stack machine that rebuilds a graph from the steps of a {@link Walk}. */
@@ -124,7 +126,7 @@ final class Builder implements Steps {
   public void fill(Shape shape, int parts) {
     Parts body = pop(parts);
     Object object = requireNonNull(stack.getLast());
-    if (!maybeCyclic || !isKeyed(object)) {
+    if (!maybeCyclic || !hashesOrCompares(shape, object)) {
       shape.fill().accept(object, body);
       return;
     }
@@ -138,7 +140,10 @@ final class Builder implements Steps {
     pop(parts);
   }
 
-  private static boolean isKeyed(Object object) {
+  private static boolean hashesOrCompares(Shape shape, Object object) {
+    if (object instanceof TreeMap || object instanceof TreeSet) {
+      return TreeShapes.ALL.stream().noneMatch(it -> it.name().equals(shape.name()));
+    }
     return Shapes.isJdk(object.getClass())
         ? object instanceof Set || object instanceof Map || object instanceof PriorityQueue
         : object instanceof FrozenSet || object instanceof FrozenMap;

@@ -70,6 +70,7 @@ final class ExactShapes {
 
   static {
     BY_NAME.put(CONSTANT.name(), CONSTANT);
+    TreeShapes.ALL.forEach(shape -> BY_NAME.put(shape.name(), shape));
     List.of(
             BigDecimal.class,
             BigInteger.class,
@@ -132,6 +133,10 @@ final class ExactShapes {
   private ExactShapes() {}
 
   static @Nullable Shape of(Object value) {
+    var tree = TreeShapes.of(value);
+    if (tree != null) {
+      return checked(value, tree);
+    }
     return CONSTANT_NAMES.containsKey(value) ? CONSTANT : BY_TYPE.get(value.getClass());
   }
 
