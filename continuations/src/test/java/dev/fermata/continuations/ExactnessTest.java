@@ -334,6 +334,8 @@ class ExactnessTest {
           var v = new Exception("a", null, false, false) {}; var c = host.fork(v); c.addSuppressed(new Error()); return c.getSuppressed().length; | 0
           var a = new Exception("a"); var b = new Exception("b", a, false, true) {}; a.initCause(b); host.echo(b); return b.getCause().getCause() == b; | true
           var v = new Exception() { int n; public Throwable initCause(Throwable t) { n++; return super.initCause(t); } }; v.initCause(new Error()); host.take(); return v.n; | 1
+          var q = new ArrayDeque<>(List.of(1, 2, 3)); var i = Collections.unmodifiableCollection(q).iterator(); i.next(); q.add(q.poll()); host.take(); return i.next(); | 2
+          var l = new ArrayList<>(List.of(1, 2)); var v = l.subList(1, 2); host.take(); l.ensureCapacity(8); return v.get(0); | 2
           var v = new StringBuffer("a"); host.take(); return v.append(1);                     | a1
           var v = IntStream.of(1, 5).summaryStatistics(); host.take(); v.accept(9); return v.getSum(); | 15
           var s = EnumSet.of(E.A, E.B, E.C); var t = ""; for (E e : s) { t += e; s.remove(e); s.add(E.D); host.take(); } return t + s; | ABC[D]

@@ -1,6 +1,7 @@
 package dev.fermata.continuations.library;
 
 import dev.fermata.continuations.runtime.Halt;
+import java.util.ArrayList;
 
 /**
  * Halts a program that asks for one very large array. A host can stop a thread between two
@@ -17,6 +18,15 @@ public final class Allocations {
       throw Halt.here(
           "one array, text or collection may take %d MiB at most. Work on a part at a time."
               .formatted(MAX_BYTES >> 20));
+    }
+  }
+
+  /** Growing would end the list's views, and a checkpoint does not keep its capacity. */
+  @StandsIn(ArrayList.class)
+  public static void ensureCapacity(ArrayList<?> list, int capacity) {
+    check(capacity, Long.BYTES);
+    if (list.getClass() != ArrayList.class) {
+      list.ensureCapacity(capacity);
     }
   }
 

@@ -39,9 +39,18 @@ public final class Ordered {
       case List<E> list ->
           list instanceof RandomAccess ? new ListCursor<>(list, 0) : new Cursor<>(list);
       case Queue<E> queue -> new QueueCursor<>(queue);
+      case Collection<E> view when isViewOfAQueue(view) -> new QueueCursor<>(view);
       default ->
           EnumCursor.suits(collection) ? new EnumCursor<>(collection) : new Cursor<>(collection);
     };
+  }
+
+  /** A linked list is a queue too, but its own iterator notices every change. */
+  private static boolean isViewOfAQueue(Object view) {
+    var source = Derived.sourceOf(view);
+    return source != null
+        && !(source instanceof List)
+        && (source instanceof Queue || isViewOfAQueue(source));
   }
 
   @StandsIn(SequencedCollection.class)

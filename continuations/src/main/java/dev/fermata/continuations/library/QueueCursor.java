@@ -1,23 +1,23 @@
 package dev.fermata.continuations.library;
 
+import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.Queue;
 
 /**
- * A queue's iterator over a snapshot. The JDK's own may miss a change or reorder the queue, and its
- * results then depend on internal state that a checkpoint does not keep.
+ * An iterator over a snapshot of a queue, or of a view of one. The JDK's own may miss a change or
+ * reorder the queue, and its results then depend on internal state that a checkpoint does not keep.
  */
 public final class QueueCursor<E> implements Iterator<E>, View {
-  private final Queue<E> queue;
+  private final Collection<E> queue;
   private final Object[] snapshot;
   private int position;
   private int removed;
   private boolean removable;
 
-  QueueCursor(Queue<E> queue) {
+  QueueCursor(Collection<E> queue) {
     this.queue = queue;
     snapshot = queue.toArray();
   }
