@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How the nodes of a red-black tree are linked, which follows from all its past changes. It has a
  * byte for each node, in ascending order: twice its depth, plus one if it is black.
  */
+@SuppressWarnings("NonApiType") // Only these very classes have the fields.
 final class TreeLayout {
   private static final Class<?> NODE =
       new TreeMap<>(Map.of(0, 0)).entrySet().iterator().next().getClass();

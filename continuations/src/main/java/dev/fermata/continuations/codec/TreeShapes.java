@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The shapes that keep a tree's {@link TreeLayout}. A search shows that layout if several keys
  * equal the one sought, or if a key has changed in place.
  */
-@SuppressWarnings({"unchecked", "rawtypes"}) // Keys are of any type here.
+@SuppressWarnings({"unchecked", "rawtypes", "NonApiType"}) // Keys are of any type here.
 final class TreeShapes {
   private static final Shape OF_MAP = laidOut(TreeMap.class, map -> map, TreeShapes::fillMap);
   private static final Shape OF_SET =

@@ -23,6 +23,7 @@ public final class Allocations {
 
   /** Growing would end the list's views, and a checkpoint does not keep its capacity. */
   @StandsIn(ArrayList.class)
+  @SuppressWarnings("NonApiType")
   public static void ensureCapacity(ArrayList<?> list, int capacity) {
     check(capacity, Long.BYTES);
     if (list.getClass() != ArrayList.class) {
