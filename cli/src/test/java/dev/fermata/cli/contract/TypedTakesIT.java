@@ -1,6 +1,7 @@
 package dev.fermata.cli.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -11,6 +12,7 @@ import dev.fermata.api.Omittable;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
+import dev.fermata.verification.known.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -181,6 +183,20 @@ class TypedTakesIT {
 
     var pruned = filled("typed-pruned", Party.class, "{'names': ['ann', 'bob', 'nobody']}");
     assertThatIllegalArgumentException().isThrownBy(() -> takes(pruned, party));
+  }
+
+  @Test
+  @KnownBug(number = 1126, failsWith = "IllegalArgumentException")
+  void oneThatItsConstructorChangesIsNotBlamedForTheMissOfAnother() {
+    var guests = filled("typed-blamed", Guest.class, "{'table': 1, 'mail': 'Ann@x.org'}");
+    var both =
+        new Transaction()
+            .take("typed-none", "k", Map.of(), 1)
+            .take(guests, new Guest(1, "ann@x.org"), 1);
+
+    assertThatCode(
+            () -> assertThat(client.transact("typed-blamed", both).reason()).isEqualTo("no-match"))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -199,6 +200,15 @@ class ResumingTest {
     cluster.<Status>done(then -> client.resume("w", then));
     Status resumed = cluster.done(then -> client.status("w", 60_000, then));
     assertThat(resumed.getEnding().getCommitted()).isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 1125, failsWith = "unsavable")
+  void aWorkflowThatHoldsOver64MebibytesEndsUnaided() {
+    var cluster = running("hoardMore");
+
+    Status status = cluster.done(then -> cluster.lane().clientService().status("w", 0, then));
+    assertThat(status.getPaused().getReason()).as("why it is paused").isEmpty();
   }
 
   private static SoloCluster running(String type) {
