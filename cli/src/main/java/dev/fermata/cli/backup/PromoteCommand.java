@@ -72,6 +72,9 @@ public final class PromoteCommand implements Callable<Integer> {
       }
       restore.follow(client, _ -> {});
       Thread.sleep(Promotion.WAIT.minusNanos(System.nanoTime() - fencedAtNanos));
+      if (promotion.doubt().isEmpty()) {
+        Output.tell("The old cluster is fenced.");
+      }
       restore.load(client, promotion);
       target.finish(restore, client);
       var position = SerialOrder.text(restore.manifest().getOrigin().getPosition());
@@ -93,7 +96,6 @@ public final class PromoteCommand implements Callable<Integer> {
           promotion.doubt(), RestoreCommand.PAUSES);
       return;
     }
-    Output.tell("The old cluster is fenced.");
     var waived = promotion.last().getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
     if (!waived.isEmpty()) {
       Output.tell("For the services %s only: %s", waived, RestoreCommand.PAUSES);
