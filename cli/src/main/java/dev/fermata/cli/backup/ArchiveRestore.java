@@ -34,10 +34,14 @@ public final class ArchiveRestore extends Restore {
   /** A standby that is far behind still tells of its progress. */
   private static final int CUTS_AT_ONCE = 512;
 
+  /** A listing is slow, but only that sees past several lost cuts. */
+  private static final int SEARCHES_FOR_A_LISTING = 32;
+
   private final Archive archive;
   private final ArchiveReader reader;
   private final boolean lostLastCut;
   private ArchiveCut goal;
+  private long searchesInVain;
 
   /** Whether an operator has chosen the goal, and so may take a standby back to it. */
   private boolean chosen;
@@ -112,7 +116,9 @@ public final class ArchiveRestore extends Restore {
 
   /** Moves the goal on, if there are later cuts. Returns false if there never will be. */
   public boolean advance() {
-    var latest = archive.has(goal) ? archive.latestFrom(goal, CUTS_AT_ONCE) : archive.latest();
+    boolean lists = !archive.has(goal) || ++searchesInVain % SEARCHES_FOR_A_LISTING == 0;
+    var latest = lists ? archive.latest() : archive.latestFrom(goal, CUTS_AT_ONCE);
+    searchesInVain = latest.getNumber() > goal.getNumber() ? 0 : searchesInVain;
     if (archive.owner() == null) {
       throw new ObjectStore.Unavailable("The archive has been deleted, or is not mounted.", null);
     }

@@ -39,6 +39,7 @@ class ArchiveRestoreTest {
   @BeforeEach
   void writeCuts() {
     store = StoreClients.open(dir.toUri().toString());
+    new Archive(store).claimFor("old");
     for (int number = 1; number <= CUTS; number++) {
       var cut = ArchiveCut.newBuilder().setNumber(number).setOldest(1);
       cut.getManifestBuilder()
@@ -64,6 +65,18 @@ class ArchiveRestoreTest {
             });
 
     assertThatCode(restore::verify).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aStandbySeesPastSeveralLostCuts() {
+    var restore = restoreWith(_ -> {});
+    var archive = new Archive(store);
+    archive.append(archive.latest().toBuilder().setNumber(CUTS + 10).setWallMillis(1_000).build());
+    for (int poll = 0; poll < 100; poll++) {
+      restore.advance();
+    }
+
+    assertThat(restore.point()).contains("00:00:01Z");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Position;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4CompressorWithLength;
@@ -31,6 +32,9 @@ public record Archive(ObjectStore store) {
 
   /** Names the cluster. */
   private static final String OWNER = "owner";
+
+  /** The same again, since a cluster that finds no owner stops. */
+  private static final String SPARE_OWNER = "owner.spare";
 
   /** A promotion creates this first. While it is there, no node gets an {@link ArchiveLease}. */
   private static final String FENCE = "fence";
@@ -55,8 +59,27 @@ public record Archive(ObjectStore store) {
 
   /** The id of the cluster that writes here, or null if this is no archive. */
   public @Nullable String owner() {
-    var owner = find(OWNER, Origin.parser());
+    try {
+      var owner = ownerIn(OWNER);
+      return owner == null ? ownerIn(SPARE_OWNER) : owner;
+    } catch (Damaged e) {
+      if (store.stat(SPARE_OWNER) == null) {
+        throw e;
+      }
+      return ownerIn(SPARE_OWNER);
+    }
+  }
+
+  private @Nullable String ownerIn(String name) {
+    var owner = find(name, Origin.parser());
     return owner == null ? null : owner.getCluster();
+  }
+
+  void keepASpareOwner() {
+    var owner = store.stat(SPARE_OWNER) == null ? ownerIn(OWNER) : null;
+    if (owner != null) {
+      write(SPARE_OWNER, Origin.newBuilder().setCluster(owner).build());
+    }
   }
 
   void requireOwner(String cluster) {
@@ -84,7 +107,7 @@ public record Archive(ObjectStore store) {
 
   /** See {@link ObjectStore.Stat#identity}. */
   String identity() {
-    return stat(OWNER).identity();
+    return Objects.requireNonNullElseGet(store.stat(OWNER), () -> stat(SPARE_OWNER)).identity();
   }
 
   /** When a cut was written, by the store's clock. */

@@ -139,7 +139,10 @@ final class Cutter {
     var mark = host.mark();
     long known = mark.getSettingsSince() == settings.getSince() ? mark.getWrittenCut() : 0;
     use(
-        archive -> new Found(archive.latestNear(known), archive.identity()),
+        archive -> {
+          archive.keepASpareOwner();
+          return new Found(archive.latestNear(known), archive.identity());
+        },
         found -> {
           storeIdentity = found.identity;
           goOnFrom(found.latest);

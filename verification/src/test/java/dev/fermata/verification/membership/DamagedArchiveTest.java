@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in the archive is found without being asked for, and mended. */
 class DamagedArchiveTest {
@@ -35,6 +36,17 @@ class DamagedArchiveTest {
 
     assertThat(name).startsWith(folder);
     assertThat(Region.standby(2, outside).promoted().rows("done")).containsOnlyKeys(ids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theClusterGoesOnWithoutTheObjectThatNamesIt(boolean missing) {
+    damage("owner", missing);
+    old.fleet.scheduler.runFor(60_000);
+    old.finish("later");
+    old.awaitCuts();
+
+    assertThat(Region.standby(2, outside).promoted().rows("done")).containsOnlyKeys("later");
   }
 
   @Test
