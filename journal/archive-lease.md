@@ -23,7 +23,7 @@ No cluster can both commit without its store and be fenced through it.
 - A shard needs it from the first mark in its log. Every cut comes after such a mark on every shard. A leader gets the lease before it logs a mark, so starting an archive refuses no write.
 - A look counts only under settings at least as new as the mark. A node with an old view could otherwise renew for ever at an earlier archive.
 - `WriteGate` checks as a write comes and as its answer leaves. The status of an ended workflow counts as an ack, since clients wait for it.
-- Reads go on. They are how an operator gets the lost commits out of a fenced cluster. So a client that still asks the old cluster reads an old state.
+- So does a page of a read, which would be stale. The first version let reads go on. The change feed, lists and backups still do, since they are how an operator gets the lost commits out.
 - A call leaves at most 5 s after its home's last word: 4 s for that word's age, and 1 s for a connection. One more second is for clocks that run at different rates.
 - The chain still decides between a promotion and a stop, and between two promotions. If a stop and a promotion cross, the cluster may be fenced while the promotion is refused. `restore` then makes the standby serve.
 

@@ -4,8 +4,10 @@ import dev.fermata.core.archive.ArchiveLease;
 import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.WriteMode;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts, commits and
  * sends nothing until a later mode ends it.
  *
- * <p>Invariant: without the lease, no client is told that a write or a workflow has taken effect.
+ * <p>Invariant: without the lease, no client reads tuples, or is told that a write or a workflow
+ * has taken effect.
  */
 final class WriteGate implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(WriteGate.class);
@@ -32,6 +35,13 @@ final class WriteGate implements Server {
   private static final Response READ_ONLY =
       Response.newBuilder()
           .setHome(HomeResponse.newBuilder().setRefusal(HomeResponse.Refusal.READ_ONLY))
+          .build();
+
+  private static final Response NO_PAGE =
+      Response.newBuilder()
+          .setSpace(
+              SpaceResponse.newBuilder()
+                  .setPage(Page.newBuilder().setOverloaded(true).setLacksLease(true)))
           .build();
 
   private record Held(Request request, Consumer<Response> reply) {}
@@ -83,6 +93,9 @@ final class WriteGate implements Server {
 
   /** Checks the lease as the answer leaves, since a request can wait, and a process can freeze. */
   private Consumer<Response> underLease(Request request, Consumer<Response> reply) {
+    if (request.getSpace().hasRead()) {
+      return response -> reply.accept(hasLease() ? response : NO_PAGE);
+    }
     if (!request.hasHome() || !isFromClient(request)) {
       return reply;
     }

@@ -3,6 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
@@ -11,6 +12,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +47,20 @@ class FenceTest {
     old.fleet.scheduler.runFor(30_000);
 
     assertThat(outside.posts).isEmpty();
-    assertThat(old.rows("done")).containsOnlyKeys("lost");
+    assertThatThrownBy(() -> old.rows("done")).hasMessageContaining("cannot reach its archive");
+  }
+
+  @Test
+  @KnownBug(number = 1047, failsWith = "the acknowledged commit")
+  void aPromotionLosesNoAcknowledgedCommit() {
+    old.store.setConditions(20, 1);
+    var put =
+        ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"done\",\"key\":\"k\",\"tuple\":{}}]}");
+    old.<Status>done(then -> old.clients().transact("t", put, then));
+
+    assertThat(Region.standby(2, outside).promoted().rows("done"))
+        .as("the acknowledged commit")
+        .containsKey("k");
   }
 
   @Test
