@@ -254,7 +254,6 @@ final class Participants {
         });
   }
 
-  /** The status is null if it has been purged. */
   /** Gives null once it is purged. Its id may then have gone to a workflow of another type. */
   private void withStatus(String workflow, Consumer<@Nullable Status> then) {
     clients
