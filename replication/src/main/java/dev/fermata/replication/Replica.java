@@ -68,6 +68,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    */
   private boolean stopped;
 
+  private @Nullable Runnable postponedStop;
+  private long stopsAt;
   private boolean leftToken;
   private boolean closed;
 
@@ -134,6 +136,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
+    stopIfDue();
     if (leftToken) {
       guard.stopTokens.tick();
       return;
@@ -230,7 +233,23 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         .toList();
   }
 
+  /** A token that is being redeemed may be spent already, so its answer is awaited first. */
   void prepareToStop(Runnable done) {
+    if (postponedStop != null) {
+      done.run();
+      return;
+    }
+    postponedStop = done;
+    stopsAt = host.now() + host.timings.raft().tokenStoreMillis;
+    stopIfDue();
+  }
+
+  private void stopIfDue() {
+    Runnable done = postponedStop;
+    if (done == null || (!stopped && guard.stopTokens.mayBeRedeemed() && host.now() < stopsAt)) {
+      return;
+    }
+    postponedStop = null;
     if (stopped) {
       done.run();
     } else {

@@ -197,6 +197,21 @@ class SoundMajorityTest {
     assertThat(s.writeOn("AB")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopDuringARedemptionLeavesANewToken(boolean withStore) {
+    s = withStore ? Script.withStore(3) : s;
+    s.c.stop(MemoryDisk::crash);
+    s.stopCleanly(s.b);
+    for (int millis = 20; millis < 60; millis++) {
+      s.b.restart(MemoryDisk::cutPower);
+      s.runFor(millis);
+      s.stopCleanly(s.b);
+    }
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
   @Test
   void aStoreThatIsMountedLateIsAskedAgain() {
     s = Script.withStore(3);
