@@ -19,6 +19,7 @@ import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.Assumption;
+import dev.fermata.verification.known.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Histories that break an assumption of the promises, and that the nodes cannot tell from one in
- * which they must act as they do. journal/limits names that other history for each.
+ * which they must act as they do. journal/limits names that other history for each. Those that are
+ * marked as known bugs could be told apart by another design.
  */
 class AssumptionsTest {
   private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
@@ -69,8 +71,19 @@ class AssumptionsTest {
   /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */
   @Test
   @Assumption(that = "An only replica keeps its disk", failsWith = STALE)
+  void anOldDiskOfTheOnlyNodeLosesNothing() {
+    rollBackTheOnlyReplica(1);
+  }
+
+  /** Here another node could be a witness of the put. */
+  @Test
+  @KnownBug(number = 5, failsWith = STALE)
   void anOldDiskOfTheOnlyReplicaLosesNothing() {
-    fleet = Fleet.founded(1, 3, 1, 1);
+    rollBackTheOnlyReplica(3);
+  }
+
+  private void rollBackTheOnlyReplica(int nodes) {
+    fleet = Fleet.founded(1, nodes, 1, 1);
     var node = fleet.view().getGroups(1).getReplicas(0);
     var old = copyOf(node);
     put(node);
@@ -142,7 +155,7 @@ class AssumptionsTest {
   }
 
   @Test
-  @Assumption(that = "A client stops repeating", failsWith = "copies of the tuple")
+  @KnownBug(number = 80, failsWith = "copies of the tuple")
   void aClientsRepeatCommitsNothingHoweverLateItComes() {
     var brief = new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
     fleet = new Fleet(1, 3, new Shard.Settings(brief));
@@ -180,7 +193,7 @@ class AssumptionsTest {
   }
 
   @Test
-  @Assumption(that = "A dropped voter rejoins", failsWith = READABLE)
+  @KnownBug(number = 61, failsWith = READABLE)
   void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
     put("n1");
     fleet.kill("n3");

@@ -3,6 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.memory.MemoryObjects;
+import dev.fermata.verification.known.KnownBug;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,34 @@ class EvictionsTest {
     fleet.machines.get("n2").disk.cutPower();
 
     expectServiceWith(fleet, load, "n2");
+  }
+
+  @Test
+  @KnownBug(number = 1107, failsWith = "too few can prove")
+  void withATokenStoreOneLosesPowerAndReturnsAfterAnotherIsEvicted() {
+    var fleet = withTokenStore(3);
+    var load = new Load(fleet);
+    fleet.kill("n3");
+    fleet.machines.get("n3").disk.cutPower();
+    fleet.evict("n2");
+
+    expectServiceWith(fleet, load, "n3");
+  }
+
+  /** Had n3 been killed, it would have its mark. One of n4 and n5 holds its token. */
+  @Test
+  @KnownBug(number = 1108, failsWith = "is no longer valid")
+  void withTwoOfFiveDownACleanStopSurvivesThePowerCutOfAnother() {
+    for (var other : List.of("n4", "n5")) {
+      var fleet = Fleet.founded(1, 5, 1, 5);
+      var load = new Load(fleet);
+      Stream.of("n1", "n2").forEach(fleet::kill);
+      fleet.stopCleanly("n3");
+      fleet.kill(other);
+      fleet.machines.get(other).disk.cutPower();
+
+      expectServiceWith(fleet, load, "n2", "n3", other);
+    }
   }
 
   private static Fleet withTokenStore(int nodes) {

@@ -157,6 +157,11 @@ final class Fleet {
 
   /** Stops these nodes at the same time as SIGTERM does, and their machines forget their marks. */
   void evict(String... ids) {
+    stopCleanly(ids);
+    Stream.of(ids).forEach(id -> machines.get(id).disk.cutPower());
+  }
+
+  void stopCleanly(String... ids) {
     var stopped = new ArrayList<String>();
     for (var id : ids) {
       Runnable stopReplicas =
@@ -167,10 +172,7 @@ final class Fleet {
     }
     assertThat(scheduler.runUntil(() -> stopped.size() == ids.length * LANES.count(), 10_000))
         .isTrue();
-    for (var id : ids) {
-      kill(id);
-      machines.get(id).disk.cutPower();
-    }
+    Stream.of(ids).forEach(this::kill);
   }
 
   void kill(String id) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
-import dev.fermata.verification.known.Assumption;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,7 @@ class NewcomerTest {
   }
 
   @Test
-  @Assumption(that = "A new node reaches a member", failsWith = "the new node is admitted")
+  @KnownBug(number = 71, failsWith = "the new node is admitted")
   void itAlsoJoinsIfItIsCutOffForLongerThanItIsSought() {
     fleet.cutOff.add("n3");
     replaceN1();

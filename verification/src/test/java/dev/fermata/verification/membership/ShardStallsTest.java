@@ -24,7 +24,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.verification.known.Assumption;
+import dev.fermata.verification.known.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +39,7 @@ class ShardStallsTest {
       List.of(Query.newBuilder().setPattern(Patterns.any(Limits.channel("notes", "k"))).build());
 
   @Test
-  @Assumption(that = "The control group keeps its majority", failsWith = UNREADABLE)
+  @KnownBug(number = 62, failsWith = UNREADABLE)
   void aShardThatHasMovedCanBeReadBeforeTheControlGroupHasFollowed() {
     var fleet = Fleet.founded(1, 3, 1, 3);
     put(fleet, "saved");
@@ -71,7 +71,7 @@ class ShardStallsTest {
   }
 
   @Test
-  @Assumption(that = "One replica of a shard is undamaged", failsWith = "all damage is repaired")
+  @KnownBug(number = 66, failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
     expectRepair(damagedAndOutOfStep());
   }
