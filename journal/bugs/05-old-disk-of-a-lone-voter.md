@@ -1,5 +1,7 @@
 # 5. The old disk of a lone voter served stale reads, and acknowledged puts that were then deleted
 
+**What is left of it is a known bug again, and no assumption.** In a cluster with other nodes, a witness of each commit would let the shard refuse to serve.
+
 ## How it showed
 
 The first independent check found it.

@@ -1,5 +1,7 @@
 # 61. Two of three replicas are up on sound disks, and nothing can be read
 
+**What is left of it is a known bug again, and no assumption.** The argument below shows a trade between two waits, and a verdict of the token store might end both.
+
 ## How it showed
 
 The outside review and the first independent check both found it.

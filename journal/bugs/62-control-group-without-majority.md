@@ -1,5 +1,7 @@
 # 62. Each shard keeps its majority, and nothing can be read
 
+**What is left of it is a known bug again, and no assumption.** The argument below holds only while one group gives out all positions.
+
 **Fixed by placement, but for the moment after a move, which [has no fix](#why-the-rest-has-no-fix)** and is an assumption in the promises. The reviewer's script no longer finds three such nodes, and so gives no verdict.
 [control_group_survives.py](../../verification/reproductions/control_group_survives.py) has taken its place.
 

@@ -1,5 +1,7 @@
 # 66. Damage on each of three replicas stopped a shard for good
 
+**What is left of it is a known bug again, and no assumption.** The history of its test could be repaired.
+
 **Fixed while the replicas are in step. The rest is [a stated limit with a clear refusal](#closed-as-a-limit):** a read of the damaged part gets no answer, and the status says to restore a backup.
 It takes damage on every replica, where the promises assume a minority.
 

@@ -1,5 +1,7 @@
 # 71. A node that was never admitted was stranded
 
+**What is left of it is a known bug again, and no assumption.** Members could seek a bounded list of addresses for ever. They would first need a way to leave alone a stranger that has got such an address.
+
 **Fixed for a node that is reached within ten minutes. The rest is [a stated limit with a clear message](#the-rest-is-a-limit-with-a-clear-message).** Such a node holds no data.
 
 ## How it showed

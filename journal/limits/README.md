@@ -4,6 +4,8 @@ Section T of [the list of promises](../promises.md) has 17 limits that the docum
 is shown to have no fix, by two histories that the nodes cannot tell apart and that demand different actions. One that remains and breaks a promise is among
 the [assumptions](../../docs/promises.md#what-all-of-them-assume), with a test marked `@Assumption`. The numbers below are those that they had as known issues.
 
+T5, T14, T17 and an only replica in a larger cluster have since become [known bugs again](../sound-majorities.md#the-assumptions), since their arguments rest on choices of ours.
+
 A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault.
 
 | | The limit | Verdict |

@@ -1,0 +1,30 @@
+# A sound majority goes on
+
+**Eight ordinary sequences of stops, moves and deaths left a sound majority waiting. The walks could see none of them, since they asked for progress only when every node was back.** This page continues [evictions](evictions.md).
+
+The bugs are 893 to 899 and 903. Looking for more of their kind gave 1100 to 1108. Each has its file in [bugs](bugs).
+
+## What the simulations learned
+
+| Where | What is new |
+| --- | --- |
+| `MajorityWalk` | A minority is dead or hung for good. The others are restarted, evicted and moved back to earlier machines, with a store that fails or is mounted late. All must count again after each step, and there is no operator. |
+| The whole simulation | A token store in half of the runs, and the faults `HUNG_DISK`, `EVICTIONS`, `VOLUME_MOVE` and `TOKEN_STORE`. Its operator acts only if a replica's status asks for one. |
+
+## Evidence
+
+[Identity.java](experiments/model/Identity.java) now lets a stopped disk keep the tokens that it holds. Eight scenarios of 2 to 47 million states are safe ([results](experiments/model/identity.txt)).
+Only one of its nodes has two machines, so it cannot copy both a holder and an owner. It already allowed a proxy beside a learner, a stop without a token, and any disk as unproven.
+No model has changes of members among five, or verdicts. Those rest on stories and walks of the real code.
+
+## The assumptions
+
+An assumption stays only if the nodes cannot tell its history from one in which they must act as they do, whatever their design.
+
+| Test | Now |
+| --- | --- |
+| Old disks of nodes that have left, restored memory, a power cut of all, a death with a power cut, three of five | Assumptions: [T1 to T4](limits/README.md). The last three hold for the nodes alone. An outside witness of every election would narrow them. |
+| A late keyed call, a report after a restore | Assumptions: [T7](limits/T07-late-keyed-call.md), [T15](limits/T15-ending-below-a-backup.md). |
+| Two restores with one offset | [An assumption](bugs/27-feed-after-restores.md#why-a-chance-remains). |
+| An only replica | An assumption for one node, and [a known bug](bugs/05-old-disk-of-a-lone-voter.md) for more. |
+| A dropped voter, the control group, damage on every replica, a stranded node, a late repeat | Known bugs 61, 62, 66, 71 and 80. |
