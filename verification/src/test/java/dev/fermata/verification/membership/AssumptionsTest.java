@@ -72,18 +72,20 @@ class AssumptionsTest {
   @Test
   @Assumption(that = "An only replica keeps its disk", failsWith = STALE)
   void anOldDiskOfTheOnlyNodeLosesNothing() {
-    rollBackTheOnlyReplica(1);
+    fleet = Fleet.founded(1, 1, 1, 1);
+    fleet.machines.get("n1").seeds = Fleet.peers("n1");
+    rollBackTheOnlyReplica();
   }
 
   /** Here another node could be a witness of the put. */
   @Test
   @KnownBug(number = 5, failsWith = STALE)
   void anOldDiskOfTheOnlyReplicaLosesNothing() {
-    rollBackTheOnlyReplica(3);
+    fleet = Fleet.founded(1, 3, 1, 1);
+    rollBackTheOnlyReplica();
   }
 
-  private void rollBackTheOnlyReplica(int nodes) {
-    fleet = Fleet.founded(1, nodes, 1, 1);
+  private void rollBackTheOnlyReplica() {
     var node = fleet.view().getGroups(1).getReplicas(0);
     var old = copyOf(node);
     put(node);
