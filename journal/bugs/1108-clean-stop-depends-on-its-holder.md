@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**It is open.** It is what [898](898-token-and-holder-wait-for-each-other.md) leaves. Two of five are down, a third stops cleanly, its holder loses power, and all but one return. With its mark the third would make a proven majority.
+**It is open.** It is what [898](898-token-and-holder-wait-for-each-other.md) leaves. Two of five are down, a third stops cleanly, its holder loses power, and all but one return. With its mark the third would make a proven majority. Seed 730101954 at `5ddb48be` is such a wait.
 
 ## Cause
 

@@ -18,7 +18,8 @@ Letting the mark count again once the holder has rebooted is unsafe. A copy may 
 
 ## Test
 
-`SoundMajorityTest.withOneOfFiveDownACleanStopSurvivesThePowerCutOfAnyOther`. The two seeds tell other stories by now, so they guard nothing.
+`SoundMajorityTest.withOneOfFiveDownACleanStopSurvivesThePowerCutOfAnyOther`. The two seeds pass, but tell other stories by now, so they guard nothing.
+With this fix alone on `5ddb48be`, -730198384 passes and 730101954 still fails: three voters were missing at its stop, which is the open case.
 
 ## Cost
 
