@@ -834,3 +834,14 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | Six probes of `ReservationsTest` used a blocking take | They use `tryTake`, and blocking takes must wait and commit | As strict |
 | `ArchiveTest` and `ArchiveUpkeepTest` demanded commits for a minute without the store | The store refuses writes and answers reads. `FenceTest` has the store that is away | Fair, with the same assertions |
 | The simulation's new `Till` counted all deeds and attempts | It leaves out those of a cluster after its story ends, and attempts that got only 429 | The first is right. The second is **slightly weaker** |
+
+## Calls and participants
+
+| Old | New | Second reader |
+| --- | --- | --- |
+| `LedgerIT` resumed what was paused as `no-vote` | It resumes nothing, and runs as a plain role | Stricter |
+| Two cases of `SilentServicesTest` sent once calls on a used connection | They send keyed calls, since a once call gets a new one | As strict |
+| `FullListenQueueTest` counted dials at once | It counts at the end of the turn, with the same bound | As strict |
+| Two cases of `RetryByHandTest` retried by name | They retry by key, and demand that the name is refused | As strict |
+| The simulation's restart excused a lost once call | It runs the stop's wait for calls, and excuses none | Stricter, though a stop of over 20 s counts as a crash |
+| The simulation's `Correspondents` read a message's fate from prose | They read it from the refusal's type | As strict |

@@ -9,3 +9,6 @@
 **Test.** `WaitingRunsTest`. The simulation has no namespaces.
 
 **Cost.** None.
+
+**Still open.** The flood of messages now costs the other team no 503, with a median of 1.1 s in place of 4 to 5. The woken crowd is no better: 34 of 54 puts got 503 on three busy cores, and 32 without the fix.
+We had guessed that this line was the only one. `DeferredWorkflows` has another, at the home, and is the next to try. Only the review's script shows this part: it has no test yet.
