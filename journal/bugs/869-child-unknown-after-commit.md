@@ -17,6 +17,6 @@ If it cannot in time, the answer is 503, never `running`, which would contradict
 **What is left.** Whoever learns the id from one of the commit's tuples or after-commit calls, and not from its ack, can still be early. Asking for the parent's status first closes that. `EarlyNewsOfAChildTest` shows it.
 Holding the tuples or the calls back would let one shard's outage block other workflows' channels and services, and was not built.
 
-**Test.** `ChildrenAfterTheAckTest`. The simulation only checked that each child ran in the end.
+**Test.** `EarlyNewsOfAChildTest`, which holds back the children's starts. A first test only slowed the logs, and passed without the fix too. The simulation only checked that each child ran in the end.
 
 **Cost.** The ack of a commit with children takes two more replicated writes, and waits while a child's home has no majority or is read-only. Other commits pay nothing.

@@ -81,9 +81,6 @@ public final class ClientSession extends Http2ConnectionHandler {
   private long unflushedBodyBytes;
   private int abandoned;
 
-  /** A GOAWAY that disowns a stream which has had a response is not to be believed. */
-  private int lastAnsweredId;
-
   private ClientSession(
       Http2ConnectionDecoder decoder,
       Http2ConnectionEncoder encoder,
@@ -307,12 +304,12 @@ public final class ClientSession extends Http2ConnectionHandler {
   }
 
   /** Handles a refusal. If the response has already begun, it counts as a failure instead. */
-  private void decline(int id, String why, boolean unread) {
+  private void decline(int id, String why) {
     var stream = streams.remove(id);
     if (stream != null && stream.begun) {
       stream.broke(why);
     } else if (stream != null) {
-      stream.declined(why, unread);
+      stream.declined(why);
     }
   }
 
@@ -384,7 +381,6 @@ public final class ClientSession extends Http2ConnectionHandler {
     /** Netty checks a body against its declared length, but lets an empty one pass. */
     private void begin(Stream stream, int status, Http2Headers headers) {
       stream.begun = true;
-      lastAnsweredId = Math.max(lastAnsweredId, stream.id);
       boolean hasNoBody = stream.isHead || status == 204 || status == 304;
       stream.owesBody = !hasNoBody && headers.getLong(CONTENT_LENGTH, 0) > 0;
       stream.begin(status, headers);
@@ -425,7 +421,7 @@ public final class ClientSession extends Http2ConnectionHandler {
     @Override
     public void onRstStreamRead(ChannelHandlerContext in, int id, long error) {
       if (error == Http2Error.REFUSED_STREAM.code()) {
-        decline(id, "the stream was refused", false);
+        decline(id, "the stream was refused");
       } else {
         breakOff(id, "the stream was reset with error " + error);
       }
@@ -442,9 +438,8 @@ public final class ClientSession extends Http2ConnectionHandler {
       if (!refused.isEmpty()) {
         listener.cutOff((lastId + 1) / 2);
       }
-      boolean unread = error == Http2Error.NO_ERROR.code() && lastAnsweredId <= lastId;
       refused.forEach(
-          stream -> decline(stream.id, "the server went away without taking the request", unread));
+          stream -> decline(stream.id, "the server went away without taking the request"));
     }
   }
 }

@@ -27,14 +27,8 @@ public abstract class Stream {
 
   protected abstract void broke(String why);
 
-  /**
-   * Called when the server refuses the stream, and so says that it has not processed it.
-   *
-   * @param unread whether the stream lies beyond the last one of an orderly GOAWAY. That number
-   *     comes from the server's framing layer, while a handler or a proxy may refuse one stream
-   *     that it has passed on
-   */
-  protected void declined(String why, boolean unread) {
+  /** Called when the server refuses the stream, and so says that it has not processed it. */
+  protected void declined(String why) {
     broke(why);
   }
 }

@@ -102,6 +102,6 @@ class FrameWriterTest implements ClientSession.Listener {
     protected void broke(String why) {}
 
     @Override
-    protected void declined(String why, boolean unread) {}
+    protected void declined(String why) {}
   }
 }

@@ -208,11 +208,8 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     }
 
     @Override
-    protected void declined(String why, boolean unread) {
-      // A keyed call needs nobody's word, since its home sends it again.
-      boolean believed =
-          (unread && pendingCall.post.once()) || pendingCall.requestHeaders.target.believed();
-      if (believed && pendingCall.takeBack()) {
+    protected void declined(String why) {
+      if (pendingCall.requestHeaders.target.believed() && pendingCall.takeBack()) {
         owner.offerAgain(pendingCall);
       } else {
         broke(why);

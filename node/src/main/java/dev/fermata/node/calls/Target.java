@@ -19,8 +19,10 @@ import java.util.regex.Pattern;
 public record Target(
     String host, int port, boolean secure, boolean multiplexed, String path, boolean believed) {
   /**
-   * Marks a URL whose service may be offered a call again after any refusal, and not only after an
-   * orderly GOAWAY. It is off because a server can act on a request and then refuse its stream.
+   * Marks a URL whose service may be offered a call again after it has refused it unread, so that
+   * its restarts lose fewer once calls. How many fewer was not measured. It is off because a server
+   * can act on a request and then disown it, as Vert.x does. Turn it on only for a server that is
+   * known never to do that. See journal/http.md.
    */
   private static final String BELIEVED = "believe-refusals";
 

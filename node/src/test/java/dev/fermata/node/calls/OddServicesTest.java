@@ -61,7 +61,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests calls to servers that have low limits, close early or break the rules of HTTP. */
@@ -161,74 +160,6 @@ class OddServicesTest {
     assertThat(call(url, "echo", BODY).join()).isEqualTo(ECHO);
     assertThat(held).hasSize(3);
     assertThat(held.getLast().connection()).isNotSameAs(held.getFirst().connection());
-  }
-
-  @Test
-  void noOnceCallIsLostOrRepeatedWhenItsServerGoesAway() {
-    var taken = new CopyOnWriteArrayList<String>();
-    var url =
-        serve(
-            new Http2Settings(),
-            request -> {
-              if (request.streamId() == 799) {
-                request.connection().goAway(0, 599);
-              }
-              if (request.streamId() <= 599) {
-                taken.add(request.path());
-                echo(request);
-              }
-            });
-
-    var calls = IntStream.range(0, 400).mapToObj(i -> callOnce(url, "op" + i)).toList();
-
-    assertThat(calls).extracting(CompletableFuture::join).containsOnly(ECHO);
-    assertThat(taken).hasSize(400).doesNotHaveDuplicates();
-  }
-
-  /** The GOAWAY names an error, or also disowns a call that was answered. */
-  @ParameterizedTest
-  @CsvSource({"2, 1", "0, 0"})
-  void aOnceCallIsNotRepeatedOnTheWordOfADoubtfulGoAway(int error, int lastId) {
-    var taken = new AtomicInteger();
-    var url =
-        serve(
-            new Http2Settings(),
-            request -> {
-              if (taken.incrementAndGet() == 2) {
-                request.connection().goAway(error, lastId);
-              } else {
-                echo(request);
-              }
-            });
-
-    assertThat(callOnce(url, "first").join()).isEqualTo(ECHO);
-    assertThat(((Broken) callOnce(url, "second").join()).unsent()).isFalse();
-    assertThat(taken).hasValue(2);
-  }
-
-  @Test
-  void norOnThatOfARefusedStream() {
-    var taken = new AtomicInteger();
-    var url =
-        serve(
-            new Http2Settings(),
-            request ->
-                request
-                    .body()
-                    .onSuccess(_ -> taken.incrementAndGet())
-                    .onSuccess(_ -> request.response().reset(7)));
-
-    assertThat(callOnce(url, "pay").join()).isEqualTo(new Broken("the stream was refused"));
-    assertThat(taken).hasValue(1);
-  }
-
-  private CompletableFuture<Result> callOnce(String url, String operation) {
-    var http = HttpOptions.getDefaultInstance();
-    var post =
-        new Post("odd", url, operation, "po-1", "key", "token", "", BODY, 0, http, false, true);
-    var result = new CompletableFuture<Result>();
-    loop.execute(() -> outside.send(post, result::complete));
-    return result;
   }
 
   /** So does nginx, after a thousand requests. */

@@ -34,14 +34,18 @@ class ReloadedServersTest {
       new HttpCallTransport(loop, ServiceCredentials.NONE, 600);
   private final Map<String, CompletableFuture<Result>> calls = new LinkedHashMap<>();
 
-  /** Over HTTP/2, a reload of Apache also breaks off calls that it has served. */
+  /** Over HTTP/2 it takes the operator's word for nginx, and Apache breaks off calls anyway. */
   @ParameterizedTest
   @CsvSource({"nginx, http, HUP", "nginx, h2c, HUP", "apache, http, USR1"})
   void eachIsServedOnceAndAnsweredThroughReloads(String server, String scheme, String signal)
       throws Exception {
     try (var servers = new RealServers(folder)) {
       int port = server.equals("nginx") ? servers.loggingNginx(scheme) : servers.apache();
-      var url = scheme + "://127.0.0.1:" + link.to(port);
+      var url =
+          scheme
+              + "://127.0.0.1:"
+              + link.to(port)
+              + (scheme.equals("h2c") ? "#believe-refusals" : "");
       for (int i = 1; i <= 400; i++) {
         var _ = call(url);
         Thread.sleep(10);

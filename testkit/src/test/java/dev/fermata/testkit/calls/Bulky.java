@@ -20,9 +20,4 @@ public final class Bulky {
       return e.kind() + " " + e.header("Set-Cookie").orElse("without a cookie");
     }
   }
-
-  @Workflow
-  public static String delegate(Flow flow, Text wish) {
-    return flow.startAfterCommit("fetch", wish);
-  }
 }

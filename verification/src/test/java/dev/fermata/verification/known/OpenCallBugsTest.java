@@ -13,6 +13,7 @@ import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Start;
@@ -20,6 +21,7 @@ import dev.fermata.memory.MemoryStore;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.loop.Threads;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -71,6 +73,39 @@ class OpenCallBugsTest {
       }
     } finally {
       bank.stop(0);
+    }
+  }
+
+  /** The server really leaves it unread, as nginx does when it reloads. */
+  @Test
+  @KnownBug(number = 862, failsWith = "a call that crosses a GOAWAY")
+  void aOnceCallIsNotLostToAGoAway() {
+    var vertx = Vertx.vertx();
+    var requests = new AtomicInteger();
+    try (var threads = new Threads(1, Throwable::printStackTrace)) {
+      var bank = vertx.createHttpServer().exceptionHandler(_ -> {});
+      bank.requestHandler(
+          request -> {
+            if (requests.incrementAndGet() == 1) {
+              request.connection().goAway(0, 0);
+            } else {
+              request.response().end("{}");
+            }
+          });
+      var url = "h2c://127.0.0.1:" + bank.listen(0, "127.0.0.1").await().actualPort();
+      var loop = threads.loops().getFirst();
+      var http = HttpOptions.getDefaultInstance();
+      var post =
+          new Post("bank", url, "pay", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, true);
+      var result = new CompletableFuture<Result>();
+
+      loop.execute(
+          () ->
+              new HttpCallTransport(loop, ServiceCredentials.NONE, 8).send(post, result::complete));
+
+      assertThat(result.join()).as("a call that crosses a GOAWAY").isInstanceOf(Responded.class);
+    } finally {
+      vertx.close().await();
     }
   }
 

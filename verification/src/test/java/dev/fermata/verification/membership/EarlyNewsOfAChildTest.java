@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
@@ -12,24 +13,56 @@ import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** For a while, no start of a child reaches another node. */
 class EarlyNewsOfAChildTest {
   private static final int PARENTS = 10;
+  private static final ByteString NOTHING = ByteString.copyFromUtf8("{}");
+
+  private final Fleet fleet = Fleet.founded(1, 3, 3, 3);
+  private final ClientService clients = fleet.node("n1").lane(0).clientService();
+  private final List<Outcome<Status>> children = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a long poll", "a poll", "a repeated start", "a cancel"})
+  void aClientThatHearsOfACommitFindsItsChild(String request) {
+    startParents();
+    fleet.scheduler.runFor(200);
+
+    Consumer<Outcome<Status>> then = this::askForChild;
+    for (int i = 0; i < PARENTS; i++) {
+      switch (request) {
+        case "a long poll" -> clients.status("p" + i, 60_000, then);
+        case "a poll" -> clients.status("p" + i, 0, then);
+        case "a cancel" -> clients.cancel("p" + i, then);
+        default -> clients.start("p" + i, "delegate", NOTHING, "", then);
+      }
+    }
+
+    assertAllChildrenAreFound();
+  }
 
   @Test
   @KnownBug(number = 869, failsWith = "There is no workflow")
   void aServiceFindsTheChildThatAnAfterCommitCallNames() {
-    var fleet = Fleet.founded(1, 3, 3, 3);
-    var clients = fleet.node("n1").lane(0).clientService();
-    var statuses = new ArrayList<Outcome<Status>>();
     fleet.services =
         _ ->
             (post, _) -> {
               if (Json.parse(post.body()).at(List.of("id")) instanceof Json.Text(var child)) {
-                clients.status(child, 0, statuses::add);
+                clients.status(child, 0, children::add);
               }
             };
+
+    startParents();
+
+    assertAllChildrenAreFound();
+  }
+
+  private void startParents() {
     var jar = Program.pack(List.of(Wiring.class));
     fleet.<Outcome<Admin.Deployed>>await(
         then -> fleet.admin("n1").deploy(jar, Map.of("bank", "http://bank"), then));
@@ -37,12 +70,18 @@ class EarlyNewsOfAChildTest {
     fleet.dropped =
         (_, packet) ->
             packet.getRequest().getHome().hasChild() && fleet.scheduler.millis() < mendedAt;
-
     for (int i = 0; i < PARENTS; i++) {
-      clients.start("p" + i, "delegate", ByteString.copyFromUtf8("{}"), "", _ -> {});
+      clients.start("p" + i, "delegate", NOTHING, "", _ -> {});
     }
+  }
 
-    fleet.awaitThat("the service has asked", () -> statuses.size() >= PARENTS);
-    assertThat(statuses).allMatch(Outcome.Done.class::isInstance);
+  private void askForChild(Outcome<Status> parent) {
+    var result = ((Outcome.Done<Status>) parent).value().getEnding().getResult();
+    clients.status(result.toStringUtf8().replace("\"", ""), 0, children::add);
+  }
+
+  private void assertAllChildrenAreFound() {
+    fleet.awaitThat("all were asked for", () -> children.size() >= PARENTS);
+    assertThat(children).allMatch(Outcome.Done.class::isInstance);
   }
 }

@@ -18,9 +18,10 @@ public final class Wiring {
   private Wiring() {}
 
   @Workflow
-  public static Nothing delegate(Flow flow, Nothing nothing) {
-    flow.callAfterCommit(TELL, new Child(flow.startAfterCommit("wire", nothing)));
-    return nothing;
+  public static String delegate(Flow flow, Nothing nothing) {
+    var child = flow.startAfterCommit("wire", nothing);
+    flow.callAfterCommit(TELL, new Child(child));
+    return child;
   }
 
   @Workflow
