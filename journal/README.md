@@ -59,6 +59,7 @@ that was busy with other work; the pages say which.
 | [Indexes on demand](indexes-on-demand.md) | Where tuples are kept |
 | [The replication engine](replication-engine.md) | MicroRaft, and the guard around it |
 | [Bugs in MicroRaft](microraft-bugs.md) | Nine, each with a reproduction, in a letter that is not yet sent |
+| [A sound majority goes on](sound-majorities.md) | Why majorities waited after stops, moves and hung disks, and which assumptions are bugs |
 | [Followers take diffs](followers-take-diffs.md) | Applying each command once, not three times |
 | [Old disks](old-disks.md) | Why a disk cannot show that it is current |
 | [Machines and node ids](identity.md) | Incarnations against replaced machines, and reboots that need no operator |

@@ -1,11 +1,9 @@
-# A drain returns while its node has once calls out
+# 962. `drain` returns while once calls are out
 
-It is open, and has no test in the project yet.
+**Who found it.** A model that wrote none of the code, while attacking the fix that lets a clean stop wait for its calls.
 
-**Found by** a model that reviewed the fix for clean stops, on real nodes.
-
-**How it showed.** `fermata drain` returned, the machine was switched off at once, and 5 to 8 calls that the bank had paid were `LOST`.
+**How it showed.** The command said that the node could be stopped for good. Its machine was switched off at once, and 5 to 8 calls that the bank had paid were `lost`. That showed in two runs of two, and in 5ddb48be too.
 
 **Cause.** A drain's progress counts only replicas.
 
-**What to do meanwhile.** Stop a drained node with SIGTERM, which [waits for its once calls](861-rolling-restart-loses-once-calls.md).
+**Open.** It should also count the calls that the node has out. No fix has been tried, and there is no test yet.
