@@ -14,7 +14,7 @@ A delete dropped the state with its runs. A change of the key or the match likew
 
 ## Fix
 
-A consumer with runs is only hidden by a delete. Its controller goes on collecting endings, and erases it when no run and no tuple with deeds is left. A run now names its channel, and keeps its deeds for as long as its tuple exists. Another name is refused the same tuples meanwhile, and so is a second consumer of the same type.
+A consumer with runs is only hidden by a delete. Its controller goes on collecting endings, and erases it when no run and no tuple with deeds is left. A run now names its channel, and keeps its deeds for as long as its tuple exists. For a consumer with another name, see [950](950-second-consumer-pays-again.md).
 
 ## Wrong guesses, and options that lost
 
@@ -30,4 +30,4 @@ Its operator deleted triggers only at the end.
 
 ## Cost
 
-A hidden consumer counts among the 500. Consumers of different types still compete for a tuple, and both make their deeds.
+A hidden consumer counts among the 500.

@@ -71,12 +71,19 @@ final class Backlog {
   /** When a look last ended, by the loop's clock. */
   private long lookedAtMillis = Long.MIN_VALUE;
 
+  private boolean hasGivenWay;
+
   Backlog(TupleSource source) {
     this.source = source;
   }
 
+  void giveWayToRetry() {
+    hasGivenWay = true;
+  }
+
+  /** Whether a look comes before a retry that is due. They take turns, so neither starves. */
   boolean isOverdue(Round round) {
-    return lookedAtMillis + round.pollMillis() <= round.beganMillis;
+    return hasGivenWay && lookedAtMillis + round.pollMillis() <= round.beganMillis;
   }
 
   /**
@@ -85,6 +92,7 @@ final class Backlog {
    * @param hasMoreToDo whether the next round follows at once, even if this one finds nothing
    */
   void look(Round round, Places places, int pageRows, boolean hasMoreToDo) {
+    hasGivenWay = false;
     if (pass == null && rest == null && round.skipped.holdsUpNextPass()) {
       lookedAtMillis = round.beganMillis;
       round.finish(hasMoreToDo ? 0 : round.pollMillis());

@@ -13,6 +13,7 @@ import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class Controller {
   private final RunWatcher watcher;
   private final SetAsideRuns setAside;
   private final SkippedTuples skipped;
+  private final Rivals rivals;
   private @Nullable TriggerSpec spec;
 
   /** Null during a round. */
@@ -53,6 +55,7 @@ final class Controller {
   Controller(
       Namespace namespace,
       Definition definition,
+      Supplier<List<Rivals.Rival>> consumers,
       String origin,
       AgreedClock clock,
       ClientService client,
@@ -66,6 +69,7 @@ final class Controller {
     this.watcher = new RunWatcher(namespace, definition.name(), client, loop, this::wake);
     this.setAside = new SetAsideRuns(definition.name(), session);
     this.skipped = new SkippedTuples(loop);
+    this.rivals = new Rivals(definition.name(), session, consumers);
     this.sleep = loop.after(0, this::beginRound);
   }
 
@@ -118,6 +122,7 @@ final class Controller {
             state,
             setAside,
             skipped,
+            rivals,
             conflicts,
             now.getAsLong(),
             origin,

@@ -7,6 +7,8 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.tuple.Namespace;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class ControllerHost {
   /** By stored name and revision. */
   private final Map<String, Controller> controllers = new LinkedHashMap<>();
 
+  private Map<Namespace, List<Rivals.Rival>> consumers = Map.of();
   private boolean reading;
 
   public ControllerHost(Router router, ClientService client, AgreedClock clock, Loop loop) {
@@ -47,6 +50,7 @@ public final class ControllerHost {
           session,
           found -> {
             reading = false;
+            consumers = consumersAmong(found);
             follow(found);
           });
     }
@@ -81,7 +85,24 @@ public final class ControllerHost {
                 key,
                 _ ->
                     new Controller(
-                        it.namespace(), it.definition(), origin(), clock, client, loop)));
+                        it.namespace(),
+                        it.definition(),
+                        () -> consumers.getOrDefault(it.namespace(), List.of()),
+                        origin(),
+                        clock,
+                        client,
+                        loop)));
+  }
+
+  private static Map<Namespace, List<Rivals.Rival>> consumersAmong(List<Directory.Entry> triggers) {
+    var consumers = new HashMap<Namespace, List<Rivals.Rival>>();
+    for (var it : triggers) {
+      var consumer = Rivals.Rival.of(it.definition());
+      if (consumer != null) {
+        consumers.computeIfAbsent(it.namespace(), _ -> new ArrayList<>()).add(consumer);
+      }
+    }
+    return consumers;
   }
 
   /** The backup that this cluster was restored from, or empty. */

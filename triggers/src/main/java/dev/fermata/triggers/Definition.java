@@ -19,6 +19,7 @@ import java.util.Optional;
  * @param trustedIn the cluster in which it was defined, or last resumed after a restore. In one
  *     that is restored from a later backup, its runs pause before their deeds
  * @param deleted it is paused and hidden, and is kept only while a consumer still has runs
+ * @param hasMoved a consumer once looked at other tuples, and so may have runs for those
  */
 record Definition(
     String name,
@@ -28,7 +29,8 @@ record Definition(
     long sinceMillis,
     List<Era> eras,
     String trustedIn,
-    boolean deleted) {
+    boolean deleted,
+    boolean hasMoved) {
   static final String CHANNEL = Limits.TRIGGER_CHANNELS;
   static final ChannelId ALL = Limits.channel(CHANNEL, "");
 
@@ -49,7 +51,8 @@ record Definition(
               json.number("since"),
               json.has("eras") ? json.items("eras").stream().map(Era::parse).toList() : List.of(),
               json.textOrEmpty("trustedIn"),
-              json.get("deleted") == Json.Literal.TRUE));
+              json.get("deleted") == Json.Literal.TRUE,
+              json.get("moved") == Json.Literal.TRUE));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }
@@ -60,6 +63,9 @@ record Definition(
     if (!eras.isEmpty()) {
       json.with("eras", new Json.Items(eras.stream().map(Era::json).toList()));
     }
+    if (hasMoved) {
+      json.with("moved", true);
+    }
     if (deleted) {
       json.with("deleted", true);
     }
@@ -67,7 +73,13 @@ record Definition(
   }
 
   Definition asDeleted(String nextRevision) {
-    return new Definition(name, nextRevision, spec, true, sinceMillis, eras, trustedIn, true);
+    return new Definition(
+        name, nextRevision, spec, true, sinceMillis, eras, trustedIn, true, hasMoved);
+  }
+
+  Definition withRevision(String next) {
+    return new Definition(
+        name, next, spec, paused, sinceMillis, eras, trustedIn, deleted, hasMoved);
   }
 
   /** Matches this revision alone. */

@@ -46,7 +46,7 @@ final class Directory {
 
   /** Why a trigger cannot get this spec beside all others, or null if it can. */
   static @Nullable String obstacleTo(
-      Namespace namespace, String name, Json spec, @Nullable Definition old, List<Entry> all) {
+      String name, Json spec, @Nullable Definition old, List<Entry> all) {
     if (old == null && all.size() >= Triggers.MAX_TRIGGERS) {
       // The limit is for all namespaces together, since one lane runs all triggers.
       return "A cluster may have " + Triggers.MAX_TRIGGERS + " triggers at most.";
@@ -57,27 +57,7 @@ final class Directory {
           ? UNFINISHED.formatted(name)
           : "'" + name + "' is another kind of trigger. Delete it first.";
     }
-    for (var entry : all) {
-      var other = entry.definition();
-      if (entry.namespace().equals(namespace)
-          && !other.name().equals(name)
-          && wouldRepeatDeeds(spec, other, namespace)
-          && (old == null || !wouldRepeatDeeds(old.spec(), other, namespace))) {
-        return other.deleted()
-            ? UNFINISHED.formatted(other.name())
-            : "'%s' starts the same workflow for these tuples, so each would make its deeds twice. Change or delete that consumer."
-                .formatted(other.name());
-      }
-    }
     return null;
-  }
-
-  /** A consumer knows only the deeds of its own runs, so a new name would make them again. */
-  private static boolean wouldRepeatDeeds(Json spec, Definition other, Namespace namespace) {
-    return TriggerSpec.parse(spec) instanceof StandingConsumer one
-        && TriggerSpec.parse(other.spec()) instanceof StandingConsumer two
-        && (other.deleted() || one.type().equals(two.type()))
-        && one.source().overlaps(two.source(), namespace);
   }
 
   static void findAll(Session session, Consumer<List<Entry>> then) {

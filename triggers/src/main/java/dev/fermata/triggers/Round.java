@@ -38,6 +38,7 @@ final class Round {
   final TriggerState state;
   final SetAsideRuns setAside;
   final SkippedTuples skipped;
+  final Rivals rivals;
 
   /** The wall time that a majority of clocks has reached. */
   final long nowMillis;
@@ -66,6 +67,7 @@ final class Round {
       TriggerState state,
       SetAsideRuns setAside,
       SkippedTuples skipped,
+      Rivals rivals,
       int conflicts,
       long nowMillis,
       String origin,
@@ -76,6 +78,7 @@ final class Round {
     this.state = state;
     this.setAside = setAside;
     this.skipped = skipped;
+    this.rivals = rivals;
     this.conflicts = conflicts;
     this.origin = origin;
 

@@ -43,7 +43,7 @@ final class SetAsideRuns {
 
   /** If the state changes meanwhile, the round that follows cannot commit, and reads again. */
   void catchUpWith(TriggerState state, Runnable then) {
-    if (version.equals(state.setAsideVersion)) {
+    if (agreesWith(state)) {
       then.run();
       return;
     }
@@ -62,6 +62,10 @@ final class SetAsideRuns {
           version = state.setAsideVersion;
           then.run();
         });
+  }
+
+  boolean agreesWith(TriggerState state) {
+    return version.equals(state.setAsideVersion);
   }
 
   List<Run> all() {

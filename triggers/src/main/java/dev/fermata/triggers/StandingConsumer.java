@@ -83,8 +83,12 @@ record StandingConsumer(
     }
     var due = nextDue(round);
     if (round.state.runs.size() < limit && (due.isEmpty() || backlog.isOverdue(round))) {
-      backlog.look(round, new FreePlaces(this, round), limit, due.isPresent());
+      round.rivals.read(
+          source,
+          claimed ->
+              backlog.look(round, new FreePlaces(this, round, claimed), limit, due.isPresent()));
     } else if (due.isPresent()) {
+      backlog.giveWayToRetry();
       retry(round, due.get());
     } else {
       round.finish(round.pollMillis());
@@ -104,9 +108,7 @@ record StandingConsumer(
   }
 
   private Optional<Run> nextDue(Round round) {
-    // A crowd of runs that were set aside leaves half of the places to new tuples.
-    boolean hasPlace =
-        round.state.runs.size() < Math.ceilDiv(limit, 2) && keyBytes(round) < MAX_KEY_BYTES;
+    boolean hasPlace = round.state.runs.size() < limit && keyBytes(round) < MAX_KEY_BYTES;
     long deedBytesLeft = TriggerState.MAX_DEED_BYTES - Run.deedBytes(round.state.runs);
     var aside =
         round.setAside.all().stream()
@@ -135,14 +137,7 @@ record StandingConsumer(
 
   /** The definition may have changed since a tuple failed. */
   private boolean covers(Round round, Run run) {
-    return !round.definition.deleted()
-        && source.covers(run.key())
-        && channelOf(round, run).equals(source.storedChannel(round.namespace()));
-  }
-
-  private String channelOf(Round round, Run run) {
-    var stored = run.series().channel();
-    return stored.isEmpty() ? source.storedChannel(round.namespace()) : stored;
+    return !round.definition.deleted() && source.mayHave(run, source, round.namespace());
   }
 
   private static long keyBytes(Round round) {
@@ -199,7 +194,7 @@ record StandingConsumer(
           }
           round.finish(0);
         };
-    var all = TupleSource.allOf(channelOf(round, run));
+    var all = TupleSource.allOf(source.channelOf(run, round.namespace()));
     round.ifGranted(
         all,
         () -> round.find(all, run, limit, row -> finish.accept(row != null)),
@@ -210,10 +205,13 @@ record StandingConsumer(
   private static final class FreePlaces implements Backlog.Places {
     private final StandingConsumer consumer;
     private final Round round;
+    private final Rivals.Claimed claimed;
     private final Map<String, Long> assigned = new HashMap<>();
     private long keyBytes;
+    private boolean hasReported;
 
-    FreePlaces(StandingConsumer consumer, Round round) {
+    FreePlaces(StandingConsumer consumer, Round round, Rivals.Claimed claimed) {
+      this.claimed = claimed;
       this.consumer = consumer;
       this.round = round;
       this.keyBytes = keyBytes(round);
@@ -231,12 +229,19 @@ record StandingConsumer(
 
     @Override
     public boolean wants(Row row, String digest) {
-      return TupleSource.freeCopies(row) > assigned.getOrDefault(digest, 0L)
+      return claimed.copiesLeft(row, digest) > assigned.getOrDefault(digest, 0L)
           && !round.skipped.contains(digest);
     }
 
     @Override
     public void serve(Row row, String digest) {
+      var leftBy = claimed.leftBy(row, digest);
+      if (leftBy != null && !hasReported) {
+        hasReported = true;
+        round.report(
+            "a tuple of key '%s' waits, since the consumer '%s' has made deeds for it. Define that one so that it matches the tuple, or take the tuple."
+                .formatted(row.getKey(), leftBy));
+      }
       while (wants(row, digest) && hasRoom()) {
         keyBytes += consumer.start(round, row, null, 0).keyBytes();
         assigned.merge(digest, 1L, Long::sum);

@@ -17,6 +17,7 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -158,7 +159,7 @@ public final class Triggers {
     Directory.findAll(
         session,
         all -> {
-          var obstacle = Directory.obstacleTo(namespace, name, spec, old, all);
+          var obstacle = Directory.obstacleTo(name, spec, old, all);
           if (obstacle != null) {
             then.accept(new Outcome.Refused<>(Why.CONFLICT, obstacle));
           } else if (old == null) {
@@ -176,7 +177,7 @@ public final class Triggers {
     var name = fence.name();
     var next =
         new Definition(
-            name, session.randomId(), spec, false, now, List.of(), clusterId.get(), false);
+            name, session.randomId(), spec, false, now, List.of(), clusterId.get(), false, false);
     var body = fence.transaction();
     body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
     body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
@@ -415,11 +416,23 @@ public final class Triggers {
       String trustedIn,
       Consumer<Definition> then) {
     var eras = new ArrayList<Era>();
+    boolean hasMoved =
+        old.hasMoved()
+            || !Objects.equals(
+                TriggerSpec.parse(old.spec()).source(), TriggerSpec.parse(spec).source());
     LongConsumer since =
         millis ->
             then.accept(
                 new Definition(
-                    old.name(), session.randomId(), spec, paused, millis, eras, trustedIn, false));
+                    old.name(),
+                    session.randomId(),
+                    spec,
+                    paused,
+                    millis,
+                    eras,
+                    trustedIn,
+                    false,
+                    hasMoved));
     if (!(TriggerSpec.parse(spec) instanceof Schedule)) {
       since.accept(old.sinceMillis());
       return;
@@ -438,9 +451,36 @@ public final class Triggers {
                 () -> since.accept(now)));
   }
 
+  /** Also gives new revisions to the {@link Rivals} that the trigger comes before. */
   private static void commit(
       Session session, TransactionBody body, Definition next, Consumer<Outcome<Json>> then) {
-    commit(session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
+    Runnable write =
+        () ->
+            commit(
+                session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
+    var consumer = Rivals.Rival.of(next);
+    if (consumer == null) {
+      write.run();
+      return;
+    }
+    session.scan(
+        List.of(Definition.queryAll()),
+        MAX_TRIGGERS,
+        row -> {
+          Definition.parse(row.getTuple())
+              .map(Rivals.Rival::of)
+              .filter(
+                  it ->
+                      consumer.comesBefore(
+                          it.definition().name(), it.source(), session.namespace()))
+              .map(Rivals.Rival::definition)
+              .ifPresent(
+                  it ->
+                      body.take(Definition.ALL, it.match())
+                          .put(Definition.ALL, it.withRevision(session.randomId()).tuple(), 1));
+          return true;
+        },
+        write);
   }
 
   private static void commit(

@@ -1,5 +1,6 @@
 package dev.fermata.triggers;
 
+import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
@@ -67,13 +68,37 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
     return ownerFor(user).stored(channel());
   }
 
-  /** Whether some tuples of the one are surely the other's too. */
-  boolean overlaps(TupleSource other, Namespace user) {
-    var own = pattern.getConditionsList();
-    var others = other.pattern.getConditionsList();
-    return storedChannel(user).equals(other.storedChannel(user))
+  /** False only if no tuple can be of both. */
+  boolean mayOverlap(TupleSource other, Namespace user) {
+    return channel().equals(other.channel())
+        && ownerFor(user).equals(other.ownerFor(user))
         && (everyKey || other.covers(pattern.getChannel().getKey()))
-        && (own.containsAll(others) || others.containsAll(own));
+        && pattern.getConditionsList().stream().noneMatch(other::contradicts);
+  }
+
+  private boolean contradicts(Condition other) {
+    return pattern.getConditionsList().stream()
+        .anyMatch(it -> it.getPathList().equals(other.getPathList()) && !it.equals(other));
+  }
+
+  /** For a row of its channel. */
+  boolean has(Row row) {
+    return covers(row.getKey()) && Patterns.matches(pattern, row.getTuple());
+  }
+
+  /**
+   * Whether it looks at the channel and the key of a run's tuple.
+   *
+   * @param ofRun that of the run's consumer, since earlier releases have stored no channel
+   */
+  boolean mayHave(Run run, TupleSource ofRun, Namespace user) {
+    return covers(run.key()) && storedChannel(user).equals(ofRun.channelOf(run, user));
+  }
+
+  /** The stored name of the channel of one of its consumer's runs. */
+  String channelOf(Run run, Namespace user) {
+    var stored = run.series().channel();
+    return stored.isEmpty() ? storedChannel(user) : stored;
   }
 
   Query query() {

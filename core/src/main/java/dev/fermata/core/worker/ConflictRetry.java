@@ -40,7 +40,6 @@ final class ConflictRetry {
   /** By shard: its turns, and its place in a queue. */
   private final Map<Integer, Part> turns = new TreeMap<>();
 
-  private List<Delta> refusedTakes = List.of();
   private int failedChecks;
   private long tryBegan = NO_TRY;
   private long triedMillis;
@@ -95,18 +94,6 @@ final class ConflictRetry {
 
   void met(Conflict met) {
     conflict = met;
-  }
-
-  /** Notes takes that a shard has refused as reserved. Returns whether the last were the same. */
-  boolean isRefusedAgain(List<Delta> takes) {
-    boolean again = takes.equals(refusedTakes);
-    refusedTakes = takes;
-    return again;
-  }
-
-  /** The workflow waits for the space, so a later refusal of the same takes is news. */
-  void forgetRefusal() {
-    refusedTakes = List.of();
   }
 
   /** Counts a check that found false claims. Returns whether the next try needs a turn. */

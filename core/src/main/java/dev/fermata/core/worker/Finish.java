@@ -11,7 +11,6 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Verdict;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
 import java.util.function.Consumer;
@@ -103,16 +102,13 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     }
   }
 
-  /** Makes the part's takes again. If the same ones are refused twice, no others are to be had. */
+  /** Makes the part's takes again, unless that has been in vain. */
   private void lookForFreeCopies(Part refused) {
     var takes = refused.getDeltasList().stream().filter(it -> it.getChange() < 0).toList();
-    var tuples =
-        takes.stream()
-            .map(it -> Patterns.exactly(it.getChannel(), it.getTuple()))
-            .collect(Collectors.toSet());
+    var tuples = takes.stream().map(RefusedTakes::tupleOf).collect(Collectors.toSet());
     var claims =
         refused.getClaimsList().stream().filter(it -> tuples.contains(it.getPattern())).toList();
-    if (run.conflictRetry.isRefusedAgain(takes)) {
+    if (run.spaceReads.refusedTakes.isFinal(takes)) {
       run.verify(execution, () -> end(Endings.RESERVED));
     } else {
       takes.forEach(take -> worker.speculativeReads.doubt(take.getChannel().getName()));

@@ -92,7 +92,7 @@ final class Run {
   final Retrial retrial = new Retrial();
 
   private final RunLoader loader = new RunLoader(this);
-  private final SpaceReads spaceReads;
+  final SpaceReads spaceReads;
   private final Wall wall;
 
   private State state = State.READY;
@@ -323,7 +323,6 @@ final class Run {
 
   private void await(ExecutionHandle execution, List<Claim> blockedOn) {
     if (!blockedOn.isEmpty()) {
-      conflictRetry.forgetRefusal();
       var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
       boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
       checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));

@@ -24,6 +24,8 @@ final class SpaceReads {
   /** Bounds how far a program runs on guesses alone, as one that reads until it finds nothing. */
   private static final int MAX_SPECULATIVE_READS = 256;
 
+  final RefusedTakes refusedTakes = new RefusedTakes();
+
   private final Router router;
   private final SpeculativeReads speculativeReads;
   private final Set<Pattern> guessed = HashSet.newHashSet(2);
@@ -68,6 +70,7 @@ final class SpaceReads {
           response -> {
             pages[index] = response.getFound();
             speculativeReads.learn(find, pages[index]);
+            refusedTakes.saw(find, pages[index]);
             if (--unanswered == 0) {
               pending.clear();
               then.accept(List.of(pages));

@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer's attempts at one tuple are one history of deeds. */
@@ -211,18 +212,41 @@ class ConsumerDeedsTest {
     assertThat(bank.paused().getPaused().getReason()).isEqualTo("already-sent");
   }
 
+  @ParameterizedTest
+  @CsvSource({"b, delete", "d, delete", "d, key", "d, channel", "b, nothing", "d, nothing"})
+  void anotherNameDoesNotGetTheSameTuplesWhileTheyHaveRuns(String other, String change) {
+    bank.respond(200, 400, 200);
+    consume("wire");
+    switch (change) {
+      case "delete" -> delete();
+      case "key" -> define("c", "wire", ", 'key': 'other'");
+      case "channel" ->
+          bank.define("c", "{'kind': 'consumer', 'type': 'wire', 'channel': 'other'}");
+      default -> {}
+    }
+    define(other, "wire", "");
+    cluster.pass(ofSeconds(5));
+    var id = bank.paused().getWorkflow();
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    cluster.pass(ofMinutes(2));
+    assertThat(operations()).containsOnlyOnce("wire");
+    assertThat(triggers().toString().contains("'c' has made deeds"))
+        .isEqualTo(!change.equals("nothing"));
+
+    bank.put("second", "jobs", "{'id': 'o2'}", 1);
+    cluster.pass(ofSeconds(5));
+    assertThat(operations()).containsExactly("wire", "ask", "wire", "ask");
+  }
+
   @Test
-  void anotherNameDoesNotGetTheSameTuplesWhileTheyHaveRuns() {
+  void aDeletedConsumersNameIsFreeForAnotherKindOnceItsRunsHaveEnded() {
+    var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
     consume("chargeSlowly");
-    assertThatThrownBy(() -> define("d", "chargeSlowly", "")).hasMessageContaining("twice");
     delete();
-    assertThatThrownBy(() -> define("d", "sell", "")).hasMessageContaining("deleted consumer 'c'");
+    assertThatThrownBy(() -> bank.define("c", expiry)).hasMessageContaining("deleted consumer 'c'");
 
     cluster.pass(ofSeconds(15));
-    define("d", "sell", "");
-    bank.define("c", "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}");
-    cluster.pass(ofSeconds(5));
-    assertThat(operations()).containsExactly("charge");
+    bank.define("c", expiry);
   }
 
   @Test

@@ -575,6 +575,24 @@ class TriggersTest {
     assertThat(names()).contains("last");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aBusyConsumerRetriesATupleThatWasSetAside(int limit) {
+    define("{'kind': 'consumer', 'type': 'bill', 'channel': 'jobs', 'limit': %d}".formatted(limit));
+    put("jobs", "a", "{'name': 'big one', 'seconds': 0}", 1);
+    pass(Duration.ofSeconds(3));
+    put("rates", "", "{'percent': 3}", 1);
+    for (int i = 0; i < 100; i++) {
+      put("jobs", "b", "{'name': 'big %d', 'seconds': %d}".formatted(i, 5 + i % 7), 1);
+    }
+    pass(Duration.ofSeconds(3));
+    var id = paused().getFirst();
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
+    pass(Duration.ofSeconds(30));
+
+    assertThat(names()).contains("big one");
+  }
+
   @Test
   void tuplesThatCannotBecomeDeadLettersGiveUpTheirPlaces() {
     var tuple = "{'name': 'poison', 'seconds': 0}";
