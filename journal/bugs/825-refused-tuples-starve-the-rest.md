@@ -20,6 +20,8 @@ The consumer remembered 1,024 refused tuples, and each look began at the channel
 
 A rotating cursor was the proposal. It never leaves a key whose new tuples sort after the old ones, as numbered orders do. Bookmarks fail in the same way. Neither was built.
 
+The first passes spun while long keys, and not the limit, left no place. A model that read the fix saw that, and `ConsumerDeedsTest.aConsumerWhoseKeysFillItsStateRestsUntilARunEnds` shows it.
+
 ## Test
 
 `ReservedShardsTest.refusedTuplesWaitForAMinuteAndHoldUpNoOther`, `TriggersTest.aTupleBehindALastingBacklogGetsItsTurn` and `tuplesThatCannotBecomeDeadLettersGiveUpTheirPlaces`.

@@ -82,7 +82,7 @@ record StandingConsumer(
       }
     }
     var due = nextDue(round);
-    if (round.state.runs.size() < limit && (due.isEmpty() || backlog.isOverdue(round))) {
+    if (hasPlace(round) && (due.isEmpty() || backlog.isOverdue(round))) {
       round.rivals.read(
           source,
           claimed ->
@@ -108,7 +108,7 @@ record StandingConsumer(
   }
 
   private Optional<Run> nextDue(Round round) {
-    boolean hasPlace = round.state.runs.size() < limit && keyBytes(round) < MAX_KEY_BYTES;
+    boolean hasPlace = hasPlace(round);
     long deedBytesLeft = TriggerState.MAX_DEED_BYTES - Run.deedBytes(round.state.runs);
     var aside =
         round.setAside.all().stream()
@@ -120,6 +120,10 @@ record StandingConsumer(
     return Stream.concat(round.state.runs.stream(), aside)
         .filter(run -> !run.isOpen() && isDue(round, run))
         .findFirst();
+  }
+
+  private boolean hasPlace(Round round) {
+    return round.state.runs.size() < limit && keyBytes(round) < MAX_KEY_BYTES;
   }
 
   private boolean isDue(Round round, Run run) {

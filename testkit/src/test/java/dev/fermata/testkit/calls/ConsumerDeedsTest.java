@@ -18,6 +18,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -247,6 +248,20 @@ class ConsumerDeedsTest {
 
     cluster.pass(ofSeconds(15));
     bank.define("c", expiry);
+  }
+
+  @Test
+  void aConsumerWhoseKeysFillItsStateRestsUntilARunEnds() {
+    define("c", "chargeSlowly", ", 'limit': 256");
+    var put = "{'channel': 'jobs', 'key': '%s', 'tuple': {'id': 'o%d'}}".replace('\'', '"');
+    var puts = IntStream.range(0, 100).mapToObj(i -> put.formatted("\\u0001".repeat(1_024), i));
+    var body = ByteString.copyFromUtf8("{\"put\": " + puts.toList() + "}");
+    cluster.<Status>done(then -> cluster.lane().clientService().transact("all", body, then));
+    cluster.pass(ofSeconds(5));
+    long before = cluster.reads;
+    cluster.pass(ofSeconds(2));
+
+    assertThat(cluster.reads - before).isLessThan(2_000);
   }
 
   @Test
