@@ -18,7 +18,7 @@ A run gave up when the same takes were refused twice at its commit. That is mean
 
 ## Test
 
-`FleetingReservationsTest`.
+`RefusedTakesTest` has the rule. Two loads of short reservations in one JVM passed without the fix too, and were dropped. Only real nodes have shown the race.
 
 ## Why the simulation missed it
 

@@ -135,18 +135,6 @@ public final class Banking {
   }
 
   @Workflow
-  public static void hesitate(Flow flow, Order order) {
-    var _ = flow.reserve(STOPS.at(""), 1, Duration.ofHours(1));
-    throw flow.abort("changed-my-mind");
-  }
-
-  @Workflow
-  public static void replaceTheStop(Flow flow, Order order) {
-    var _ = flow.take(STOPS.at(""));
-    flow.put(STOPS.at(""), order);
-  }
-
-  @Workflow
   public static void holdAStop(Flow flow, Order order) {
     var _ = flow.reserve(STOPS.at(""), 1, Duration.ofHours(1));
     flow.sleep(Duration.ofDays(9));
