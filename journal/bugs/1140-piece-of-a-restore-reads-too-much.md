@@ -5,4 +5,4 @@
 **Cause.** We first took it for the endless rewind that other seeds showed at the time. But no workflow had over 39 appends. `PieceFeed` ends a piece by its bytes, purges and tickets, and not by the workflows that its commands load.
 It is the rest of [an earlier bug](long-tasks-in-a-restore.md).
 
-**Open.** Ending a piece after so many workflows should mend it, but costs a standby round trips, so that needs a measurement. The seed has since changed its story, and there is no test.
+**Open.** Ending a piece after so many workflows should mend it, but costs a standby round trips, so [that patch](../experiments/restore-piece-cap.patch) needs a test and a measurement. The seed has since changed its story, and there is no test.

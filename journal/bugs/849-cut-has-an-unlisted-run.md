@@ -10,7 +10,7 @@
 
 **What else was tried.** On paper: keeping of a tail only the workflows that commit below the cut. But a commit below it can rest on a fact with no position, such as a run's abort, which would then be missing.
 
-**Test.** `LateShardTest.aCutHasNoRunWithoutTheCommitThatListedIt`, `LogTailTest`.
+**Test.** `LogTailTest`. `LateShardTest.aCutHasNoRunWithoutTheCommitThatListedIt` was written for it too, but passes without the fix.
 
 **Why the simulation missed it.** It promotes from one cut in each seed, and few cuts are sealed that late.
 
