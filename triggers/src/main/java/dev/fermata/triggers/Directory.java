@@ -25,10 +25,6 @@ final class Directory {
   /** Definitions that race can pass the limit together. */
   private static final int MAX_FOUND = 2 * Triggers.MAX_TRIGGERS;
 
-  private static final String UNFINISHED =
-      "The deleted consumer '%s' still has runs, or tuples with deeds. Define it again under that name,"
-          + " or let those runs end and take those tuples.";
-
   record Entry(Namespace namespace, Definition definition) {}
 
   private Directory() {}
@@ -54,7 +50,9 @@ final class Directory {
     if (old != null
         && !JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
       return old.deleted()
-          ? UNFINISHED.formatted(name)
+          ? ("The deleted consumer '%s' still has runs, or tuples with deeds. Define it again under that name,"
+                  + " or let those runs end and take those tuples.")
+              .formatted(name)
           : "'" + name + "' is another kind of trigger. Delete it first.";
     }
     return null;
