@@ -125,6 +125,7 @@ that was busy with other work; the pages say which.
 | [The independent check](independent-check.md) | The promises, judged without reading the code |
 | [Planted bugs](planted-bugs.md) | Showing that the checks can fail |
 | [Bugs](bugs.md) | Every bug that a check found, and which check |
+| [What the fixes cost](cost-of-the-bug-round.md) | The purchase, before and after the fixes for an outside review |
 | [One page for each bug](bugs/) | The bugs found since `ed741bd2`: cause, fix, test, cost and review |
 | [What the fixes cost](cost-of-the-fixes.md) | The purchase, before and after them |
 | [The promises](promises.md) and [their checks](checks/) | The list that was frozen at `ed741bd2`, and the verdicts on it |

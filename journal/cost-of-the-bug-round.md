@@ -1,0 +1,19 @@
+# What the fixes cost the purchase
+
+The transcript, the lease, the new rules for calls and the other fixes up to 9bd0545a, against 5ddb48be. The two ran alternately on a virtual machine with 32 vCPUs, with fresh seeds, and no result was wrong.
+
+```sh
+./fermata bench --rate 2000 --warm-up 28 --duration 10 --server-cores 0-11 --driver-cores 12-31
+```
+
+| Each of three runs | 5ddb48be | 9bd0545a |
+| --- | --- | --- |
+| CPU a purchase, ms | 3.72; 3.66; 3.74 | 3.75; 3.77; 3.60 |
+| Allocated a purchase, KB | 431; 416; 445 | 449; 440; 433 |
+| Answer-to-ack p50, ms | 11; 19; 7.6 | 11; 15; 19 |
+| p99, ms | 61; 49; 22 | 40; 47; 85 |
+| Seconds that the host made the CPUs wait | 83; 70; 36 | 73; 55; 97 |
+
+The CPU is the same within these runs' spread. The latencies follow the host's waits, and say nothing about the code. The fixes were not timed one by one. By itself, the transcript adds about 7 KB to what the interpreter allocates.
+
+This purchase has no archive, no children and no once calls over HTTP/1.1, so it pays for none of the fixes that cost most. Each of those has its cost in its own page under [bugs/](bugs/).
