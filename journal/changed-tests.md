@@ -845,3 +845,19 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | Two cases of `RetryByHandTest` retried by name | They retry by key, and demand that the name is refused | As strict |
 | The simulation's restart excused a lost once call | It runs the stop's wait for calls, and excuses none | Stricter, though a stop of over 20 s counts as a crash |
 | The simulation's `Correspondents` read a message's fate from prose | They read it from the refusal's type | As strict |
+
+A second reader also found as strict, or stricter: `ReverseProxyIT`, `PostgresMirrorIT`, `OldReleasesIT`'s promotion, and the simulation's `Quotes`, `Crashes`, `FaultInjector`, `Models` and `ArchiveLoader`.
+
+## Sound majorities, and the rest
+
+These still need a second reader.
+
+| Old | New |
+| --- | --- |
+| `RebootTest.aTokenWhoseHolderHasRebootedWaitsForAll` demanded a false status | It demands the true one, with the same wait |
+| `RulesTest.holderMissesAReturn` and `TrustedDiskTest.norAfterAnAdmissionThatWasCutShort` cut off one voter | They cut off two, since one of five no longer causes a token |
+| `ReplicasTest.aSilentVoterIsKeptWhileAnotherBars…` relied on bug 896 | It bars the newcomer by dropping its acknowledgements, and then demands five voters |
+| The simulation's `Operator` trusted disks unasked | It does so only if a status asks for that. It also starts a blank node where a status says so, which is **weaker**: that would hide bugs 898 and 1108 |
+| Six tests were marked `@Assumption` | They are marked `@KnownBug`, with the same bodies |
+| The simulation's `Participants` judged a confirm by whichever workflow had its id, and seed 1567 failed on a later one | One of another type counts as purged |
+| The audit's `parked-read-only` in `parts.mjs` let `upgrade --check` fail | It demands the exit code 0 again. It has not been run since |
