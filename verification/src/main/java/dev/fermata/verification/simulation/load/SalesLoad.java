@@ -90,7 +90,12 @@ final class SalesLoad {
     Clients.Request<Json> change =
         switch (random.between(0, 2)) {
           case 0 -> (lane, then) -> lane.triggers().setPaused(name, true, then);
-          case 1 -> (lane, then) -> lane.triggers().delete(name, then);
+          case 1 -> {
+            if (name.equals("seller")) {
+              till.onDelete();
+            }
+            yield (lane, then) -> lane.triggers().delete(name, then);
+          }
           default -> (lane, then) -> lane.triggers().define(name, specOf(name, true), then);
         };
     clients.ask(change, _ -> {});

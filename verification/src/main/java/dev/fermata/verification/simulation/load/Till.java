@@ -23,6 +23,7 @@ final class Till {
   private Map<String, String> made = new HashMap<>();
 
   private Map<String, Set<String>> senders = new HashMap<>();
+  private int deletes;
 
   Till(World world, SeededRandom random) {
     this.world = world;
@@ -34,20 +35,30 @@ final class Till {
       return respond(200);
     }
     var deed = post.operation() + " " + post.body().toStringUtf8();
+    // A delete forgets the attempts that have done nothing, and no others.
+    count("a request for " + deed, post, (1 + deletes) * SalesLoad.ATTEMPTS);
     if (random.chance(0.2)) {
       return respond(429);
     }
-    // A delete forgets the attempts that have done nothing, so only the others are counted.
-    var workflows = senders.computeIfAbsent(deed, _ -> new TreeSet<>());
-    if (workflows.add(post.workflow()) && workflows.size() > SalesLoad.ATTEMPTS) {
-      world.fail(
-          Check.ONE_DEED, "%s came from more than all attempts: %s".formatted(deed, workflows));
-    }
+    count(deed, post, SalesLoad.ATTEMPTS);
     var key = made.putIfAbsent(deed, post.idempotencyKey());
     if (key != null && (post.once() || !key.equals(post.idempotencyKey()))) {
       world.fail(Check.ONE_DEED, "%s was made again by %s".formatted(deed, post.workflow()));
     }
     return respond(random.chance(0.2) ? 504 : 200);
+  }
+
+  private void count(String what, CallTransport.Post post, int attempts) {
+    var workflows = senders.computeIfAbsent(what, _ -> new TreeSet<>());
+    if (workflows.add(post.workflow()) && workflows.size() > attempts) {
+      world.fail(
+          Check.ONE_DEED, "%s came from more than all attempts: %s".formatted(what, workflows));
+    }
+  }
+
+  /** The operator sets out to delete the consumer. */
+  void onDelete() {
+    deletes++;
   }
 
   /** Returns a task that takes its record back to this moment. */
