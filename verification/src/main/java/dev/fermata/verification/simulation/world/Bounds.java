@@ -45,7 +45,6 @@ public record Bounds(Budgets budgets) {
     int rows = Math.max(page.getPage().getRowsCount(), page.getFound().getRowsCount());
     boolean isBackup =
         packet.hasImageResponse()
-            || packet.getResponse().hasArchive()
             || packet.getRequest().hasBackup()
             || packet.getResponse().hasBackup();
     var copied = packet.getRequest().getCopy().getEntries().getEntriesList();
