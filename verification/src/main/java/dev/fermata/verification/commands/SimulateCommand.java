@@ -22,8 +22,11 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seeds", description = "How many seeds to run.")
   long seeds = 200;
 
-  @Option(names = "--from", description = "The first of them. Those below 0 have an archive.")
-  long from = 1;
+  @Option(
+      names = "--from",
+      description =
+          "The first of them. Those below 0 have an archive, and by default an eighth are.")
+  @Nullable Long from;
 
   @Option(names = "--threads", description = "How many run at a time.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -56,7 +59,8 @@ final class SimulateCommand implements Callable<Integer> {
       System.out.println(report);
       return report.passed() ? 0 : 1;
     }
-    var seedRunner = SeedRunner.run(from, seeds, threads, maxFailures, System.out::println);
+    long first = from == null ? -SeedRunner.withAnArchive(seeds) : from;
+    var seedRunner = SeedRunner.run(first, seeds, threads, maxFailures, System.out::println);
     System.out.println(seedRunner);
     return seedRunner.failed().isEmpty() ? 0 : 1;
   }

@@ -25,8 +25,14 @@ final class FinalStateCheck {
 
   private final World world;
   private final SimulatedCluster fleet;
+  private final long strayTickets;
 
-  FinalStateCheck(SimulatedCluster fleet) {
+  /**
+   * @param strayTickets how many reservations may be left to expire: those that were being granted
+   *     or freed at the cut from which this cluster was restored
+   */
+  FinalStateCheck(SimulatedCluster fleet, long strayTickets) {
+    this.strayTickets = strayTickets;
     this.world = fleet.world;
     this.fleet = fleet;
   }
@@ -118,7 +124,13 @@ final class FinalStateCheck {
     if (answer.isEmpty() || answer.getFirst().shards().isEmpty()) {
       return List.of(fleet.all().getFirst() + " knows of no cluster");
     }
-    return answer.getFirst().shards().stream()
+    var shards = answer.getFirst().shards();
+    long tickets = shards.stream().mapToLong(it -> it.census().getReservations()).sum();
+    if (tickets > strayTickets) {
+      return List.of(
+          "%d reservations are left, and at most %d may be".formatted(tickets, strayTickets));
+    }
+    return shards.stream()
         .filter(shard -> shard.leader() == null || !isIdle(shard.census()))
         .map(shard -> shard.toString().replace('\n', ' '))
         .toList();
@@ -128,7 +140,6 @@ final class FinalStateCheck {
     return census.getCommitting() == 0
         && census.getActive() == 0
         && census.getHolds() == 0
-        && (census.getReservations() == 0 || fleet.appliedLog.tickets.isRestored())
         && census.getServicesList().stream()
             .allMatch(
                 it -> it.getInFlight() + it.getWaiting() + it.getPending() + it.getFailed() == 0);

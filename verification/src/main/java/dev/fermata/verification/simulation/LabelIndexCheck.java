@@ -8,9 +8,11 @@ import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Compares a shard's index of labels with its records. It has its own account of the keys. */
 final class LabelIndexCheck {
@@ -44,11 +46,22 @@ final class LabelIndexCheck {
     int running = status.hasPaused() ? 1 : 0;
     int ended = status.getEnding().getCommitted() ? 2 : 3;
     byte[] section = {(byte) (status.hasEnding() ? ended : running)};
-    return status.getReport().getLabelsList().stream()
-        .map(label -> Key.of(TABLE).and(label.getName()).and(label.getValue()).andRaw(section))
+    return listsOf(status)
+        .map(list -> list.andRaw(section))
         .map(list -> list.and(Long.MAX_VALUE - Math.max(0, status.getStartedWallMillis())))
         .map(time -> ByteString.copyFrom(time.andRaw(status.getWorkflow().getBytes(UTF_8)).bytes()))
         .toList();
+  }
+
+  /** The same table has the plain lists of all namespaces but the default one. */
+  private static Stream<Key> listsOf(Status status) {
+    var namespace = Namespace.of(status.getWorkflow());
+    var labels = status.getReport().getLabelsList().stream();
+    if (namespace.isDefault()) {
+      return labels.map(label -> Key.of(TABLE).and(label.getName()).and(label.getValue()));
+    }
+    return Stream.concat(Stream.of(""), labels.map(it -> " " + it.getName() + "=" + it.getValue()))
+        .map(label -> Key.of(TABLE).and("").and(namespace.name() + label));
   }
 
   private static String readable(ByteString key) {

@@ -46,6 +46,11 @@ public final class SeedRunner {
     return seedRunner;
   }
 
+  /** How many of so many seeds have an archive, unless somebody chooses. Those are below 0. */
+  public static long withAnArchive(long seeds) {
+    return seeds / 8;
+  }
+
   public synchronized List<Report> failed() {
     return List.copyOf(failed);
   }

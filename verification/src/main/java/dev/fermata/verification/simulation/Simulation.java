@@ -18,6 +18,7 @@ import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
 import dev.fermata.verification.simulation.load.Services;
+import dev.fermata.verification.simulation.load.TenantLoad;
 import dev.fermata.verification.simulation.load.TicketThief;
 import dev.fermata.verification.simulation.load.TriggerLoad;
 import dev.fermata.verification.simulation.world.Check;
@@ -41,9 +42,11 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long TIMEOUT_MILLIS = 180_000;
   private static final int MIN_COMMITS = 15;
-  private static final int MAX_POLLS_FOR_SPLITS = 60;
   private static final int RESHARD_POLL_MILLIS = 500;
   private static final int WAITS_SHOWN = 8;
+
+  /** When the shards were cut for a restore, in microseconds. */
+  private record CutTime(long notBefore, long notAfter) {}
 
   private final World world;
   private final History history;
@@ -54,6 +57,7 @@ public final class Simulation {
   private final LargeChannel largeChannel;
   private final TriggerLoad triggers;
   private final DossierLoad dossiers;
+  private final TenantLoad tenants;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
   private final Services services;
@@ -70,10 +74,11 @@ public final class Simulation {
     this.clients = new Clients(fleet);
     this.clientLoad = new ClientLoad(fleet, clients, services);
     this.injector = new FaultInjector(fleet, clients);
-    this.finalStateCheck = new FinalStateCheck(fleet);
+    this.finalStateCheck = new FinalStateCheck(fleet, 0);
     this.largeChannel = new LargeChannel(fleet, clients);
     this.triggers = new TriggerLoad(fleet, clients, services);
     this.dossiers = new DossierLoad(fleet, clients, services);
+    this.tenants = new TenantLoad(fleet, clients, services);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
     fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
@@ -102,6 +107,7 @@ public final class Simulation {
     finish(largeChannel::fill);
     finish(triggers::define);
     finish(dossiers::open);
+    finish(tenants::open);
     if (archive != null) {
       finish(archive::start);
     }
@@ -116,15 +122,12 @@ public final class Simulation {
       finalStateCheck.check(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
-      restore(
-          backup.manifest(), backup.manifest(), backup.positionAskedAt(), backup::restoreThrough);
+      var cut = new CutTime(backup.positionAskedAt(), backup.sealedAt());
+      restore(backup.manifest(), backup.manifest(), cut, backup::restoreThrough);
     }
     if (archive != null && !world.hasFailed()) {
-      restore(
-          archive.firstManifest(),
-          archive.manifest(),
-          archive.positionAskedAt(),
-          archive::promoteThrough);
+      var cut = new CutTime(archive.positionAskedAt(), services.lostAt());
+      restore(archive.firstManifest(), archive.manifest(), cut, archive::promoteThrough);
     }
   }
 
@@ -132,15 +135,17 @@ public final class Simulation {
    * Discards the cluster, and restores another from its backup, perhaps under faults. The clients
    * go on there.
    */
-  private void restore(
-      Manifest first, Manifest last, long positionAskedAt, Consumer<Clients> load) {
+  private void restore(Manifest first, Manifest last, CutTime cut, Consumer<Clients> load) {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
     var origin = last.getOrigin();
     var restored = new SimulatedCluster(world, fleet.shape, services::seenFrom);
     var newClients = new Clients(restored);
     services.moveTo(newClients);
-    var newCheck = new FinalStateCheck(restored);
+    tenants.beforeRestore();
+    var newCheck =
+        new FinalStateCheck(
+            restored, fleet.appliedLog.tickets.changedBetween(cut.notBefore(), cut.notAfter()));
     Consumer<Runnable> finish = phase -> finish(phase, newClients, newCheck);
     finish.accept(() -> restored.bootstrap(newClients, first.getShards(), first.getOrigin()));
     finish.accept(
@@ -154,12 +159,13 @@ public final class Simulation {
     finish.accept(fleet.shape.reshards() ? () -> reshard(newClients) : () -> {});
     finish.accept(() -> dossiers.closeAt(newClients));
     finish.accept(() -> triggers.closeAt(newClients));
+    finish.accept(() -> tenants.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
       newCheck.check(false);
     }
     if (!world.hasFailed()) {
-      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), positionAskedAt)
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), cut.notBefore())
           .judge(history, clientLoad.outcomes(), moved.outcomes());
       clientLoad.judgeReplies(moved);
     }
@@ -179,6 +185,7 @@ public final class Simulation {
     largeChannel.useWithin(millis);
     triggers.useWithin(millis);
     dossiers.useWithin(millis);
+    tenants.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
     }
@@ -189,7 +196,7 @@ public final class Simulation {
       clients.later(
           "the resharding",
           random.between(0, millis / 2),
-          millis % 2 == 0 ? () -> reshard(clients) : () -> splitByItself(MAX_POLLS_FOR_SPLITS));
+          millis % 2 == 0 ? () -> reshard(clients) : this::splitByItself);
     }
     if (fleet.shape.becomesReadOnly()) {
       readOnly.beginAfter(random.between(0, millis));
@@ -197,8 +204,8 @@ public final class Simulation {
     injectFaults(injector, millis);
   }
 
-  /** Any shard is too large. An operator does the rest if the cluster is never sound enough. */
-  private void splitByItself(int pollsLeft) {
+  /** Makes any shard too large, and waits for the splits. No operator helps with them. */
+  private void splitByItself() {
     int shards = fleet.shape.finalShards();
     var policy = AutoSplit.newBuilder().setShardBytes(1).setMaxShards(shards);
     clients.<Integer>retryUntilKnown(
@@ -209,10 +216,8 @@ public final class Simulation {
         outcome -> {
           if (outcome instanceof Outcome.Done<Integer>(var serving) && serving == shards) {
             world.reach(CoveragePoint.SPLIT_BY_ITSELF);
-          } else if (pollsLeft == 0) {
-            reshard(clients);
           } else {
-            clients.later("the splits", RESHARD_POLL_MILLIS, () -> splitByItself(pollsLeft - 1));
+            clients.later("the splits", RESHARD_POLL_MILLIS, this::splitByItself);
           }
         });
   }

@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.verification.simulation.faults.Fault;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,13 +26,35 @@ class SimulationTest {
     assertThat(seedRunner.failed()).isEmpty();
     // One seed in a hundred has a prepare come late enough to be logged after its settlement.
     assertThat(seedRunner.missed())
+        .filteredOn(it -> it != CoveragePoint.FAILING_ARCHIVE && it != CoveragePoint.PROMOTED)
         .isSubsetOf(SEEDS < 1_000 ? List.of(CoveragePoint.PREPARE_AFTER_SETTLEMENT) : List.of());
   }
 
   @Test
   void everyPromiseHoldsWithAnArchiveAndAfterItsPromotion() {
-    int seeds = SEEDS / 16;
-    assertThat(SeedRunner.run(-seeds, seeds, CORES, 5, System.out::println).failed()).isEmpty();
+    long seeds = Math.max(64, SeedRunner.withAnArchive(SEEDS));
+    var seedRunner = SeedRunner.run(-seeds, seeds, CORES, 5, System.out::println);
+    System.out.println(seedRunner);
+    assertThat(seedRunner.failed()).isEmpty();
+    assertThat(seedRunner.missed())
+        .doesNotContain(
+            CoveragePoint.FAILING_ARCHIVE,
+            CoveragePoint.PROMOTED,
+            CoveragePoint.RESTORED_RUNNING,
+            CoveragePoint.RESHARDED,
+            CoveragePoint.TOKEN_REDEEMED,
+            CoveragePoint.TICKET,
+            CoveragePoint.CONFIRM,
+            CoveragePoint.MESSAGE_ANSWERED,
+            CoveragePoint.MIGRATION,
+            CoveragePoint.SALES_DONE,
+            CoveragePoint.DOSSIERS_DONE,
+            CoveragePoint.SHARED_BUSINESS_KEY,
+            CoveragePoint.REVOKED_USE,
+            CoveragePoint.TENANTS_RESTORED);
+    if (SEEDS >= 1_000) {
+      assertThat(seedRunner.missed()).doesNotContain(Fault.values());
+    }
   }
 
   /** In this seed a run was loaded and refused for ever, and so no virtual time passed. */

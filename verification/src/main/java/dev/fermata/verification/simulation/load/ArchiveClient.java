@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
+import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
@@ -133,7 +134,9 @@ public final class ArchiveClient {
     new ArchiveLoader(copies.getFirst(), steps)
         .follow(
             copies.getFirst().latest(),
-            () -> new ArchiveLoader(copies.getLast(), steps).promote(0, true, () -> {}));
+            () ->
+                new ArchiveLoader(copies.getLast(), steps)
+                    .promote(0, true, () -> world.reach(CoveragePoint.PROMOTED)));
   }
 
   /** New shards are refused while too few nodes are up. */
@@ -157,6 +160,7 @@ public final class ArchiveClient {
   }
 
   private void disturb(int millis) {
+    world.reach(CoveragePoint.FAILING_ARCHIVE);
     fleet
         .objects()
         .setConditions(random.pick(List.of(20, 1_000)), random.pick(List.of(0.0, 0.3, 1.0)));

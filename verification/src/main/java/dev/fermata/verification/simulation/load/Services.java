@@ -235,7 +235,7 @@ public final class Services {
   }
 
   /** When the cluster was lost, for a promotion, or else 0. */
-  long lostAt() {
+  public long lostAt() {
     return lostAt;
   }
 

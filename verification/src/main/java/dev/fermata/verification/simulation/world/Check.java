@@ -19,6 +19,12 @@ public enum Check {
   /** The notice of an ending has one key, and so has a call that is retried by hand. */
   ONE_KEY,
   /**
+   * A business key is the same in all of a namespace's workflows and clusters, and in no other's.
+   */
+  BUSINESS_KEYS,
+  /** Nothing crosses between namespaces without a grant, and every node obeys a grant's changes. */
+  WALLS,
+  /**
    * A trigger makes each deed once for a tuple or a time, and commits only what its deeds bear out.
    */
   ONE_DEED,

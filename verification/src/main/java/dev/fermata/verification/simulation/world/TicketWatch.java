@@ -12,6 +12,7 @@ import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Member;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +40,10 @@ public final class TicketWatch {
 
   private record Granted(TicketRequest request, long deadline) {}
 
+  private record Change(TicketId ticket, long at) {}
+
   private final World world;
+  private final List<Change> changes = new ArrayList<>();
   private final Map<Tuple, Long> counts = new HashMap<>();
   private final Map<Attempt, Held> holds = new HashMap<>();
   private final Map<TicketId, Granted> tickets = new LinkedHashMap<>();
@@ -47,6 +51,8 @@ public final class TicketWatch {
   private final Map<String, Map<Tuple, Long>> told = new HashMap<>();
   private final Set<String> ending = new HashSet<>();
   private Consumer<TicketRequest> listener = _ -> {};
+
+  /** A restored cluster has tuples that no command has put. */
   private boolean isRestored;
 
   TicketWatch(World world) {
@@ -67,9 +73,13 @@ public final class TicketWatch {
     }
   }
 
-  /** A restored cluster has tuples that no command has put, and may have tickets without owners. */
-  public boolean isRestored() {
-    return isRestored;
+  /** How many tickets were granted or freed in this time, which is in microseconds. */
+  public long changedBetween(long from, long to) {
+    return changes.stream()
+        .filter(it -> from <= it.at && it.at <= to)
+        .map(Change::ticket)
+        .distinct()
+        .count();
   }
 
   void onApplied(int group, Object applied, Object result) {
@@ -110,6 +120,7 @@ public final class TicketWatch {
 
   private void onTicket(TicketRequest request, boolean isGranted, long time) {
     var id = request.getId();
+    changes.add(new Change(id, world.micros()));
     if (request.getRowsCount() == 0) {
       tickets.remove(id);
     } else if (isGranted && !request.getAddsUp() && !tickets.containsKey(id)) {
