@@ -42,6 +42,7 @@ final class SalesLoad {
   private final Clients clients;
   private final SeededRandom random;
   private final Till till;
+  private final boolean onlyPausesSeller;
   private boolean isCalm;
 
   SalesLoad(World world, Clients clients, SeededRandom random, Services services) {
@@ -49,6 +50,7 @@ final class SalesLoad {
     this.clients = clients;
     this.random = random;
     this.till = new Till(world, random);
+    this.onlyPausesSeller = random.chance(0.2);
     services.add(Sales.SERVICE, till::serve);
     services.addRecord(till::save);
   }
@@ -87,15 +89,14 @@ final class SalesLoad {
 
   private void meddle() {
     var name = random.chance(0.7) ? "seller" : "wages";
+    int kind = name.equals("seller") && onlyPausesSeller ? 0 : random.between(0, 2);
+    if (name.equals("seller") && kind > 0) {
+      till.onLapse();
+    }
     Clients.Request<Json> change =
-        switch (random.between(0, 2)) {
+        switch (kind) {
           case 0 -> (lane, then) -> lane.triggers().setPaused(name, true, then);
-          case 1 -> {
-            if (name.equals("seller")) {
-              till.onDelete();
-            }
-            yield (lane, then) -> lane.triggers().delete(name, then);
-          }
+          case 1 -> (lane, then) -> lane.triggers().delete(name, then);
           default -> (lane, then) -> lane.triggers().define(name, specOf(name, true), then);
         };
     clients.ask(change, _ -> {});

@@ -23,7 +23,7 @@ final class Till {
   private Map<String, String> made = new HashMap<>();
 
   private Map<String, Set<String>> senders = new HashMap<>();
-  private int deletes;
+  private int lapses;
 
   Till(World world, SeededRandom random) {
     this.world = world;
@@ -35,8 +35,7 @@ final class Till {
       return respond(200);
     }
     var deed = post.operation() + " " + post.body().toStringUtf8();
-    // A delete forgets the attempts that have done nothing, and no others.
-    count("a request for " + deed, post, (1 + deletes) * SalesLoad.ATTEMPTS);
+    count("a request for " + deed, post, (1 + lapses) * SalesLoad.ATTEMPTS);
     if (random.chance(0.2)) {
       return respond(429);
     }
@@ -56,9 +55,9 @@ final class Till {
     }
   }
 
-  /** The operator sets out to delete the consumer. */
-  void onDelete() {
-    deletes++;
+  /** A consumer that is deleted, or leaves a tuple out, forgets the attempts that did nothing. */
+  void onLapse() {
+    lapses++;
   }
 
   /** Returns a task that takes its record back to this moment. */
