@@ -53,9 +53,8 @@ public final class Checker {
   /** Checks a history that also has other types of workflow, given a model for each. */
   public static Verdict check(History history, Limits limits, Map<String, Model> others) {
     var models = new TreeMap<>(others);
-    var reserved = new ReservedItems(history);
-    models.put(Submission.TRANSACTION, new TransactionModel(reserved));
-    models.put("purchase", new PurchaseModel(reserved));
+    models.put(Submission.TRANSACTION, new TransactionModel());
+    models.put("purchase", new PurchaseModel());
     return new Checker(history, models, limits).judge(history);
   }
 
@@ -90,6 +89,7 @@ public final class Checker {
     violations.addAll(SerialRun.judge(serial, new CallViews(views, limits.clockErrorMicros())));
     violations.addAll(RealTime.judge(serial, limits.clockErrorMicros()));
     violations.addAll(ChangePages.judge(history.all(Event.ChangePage.class), serial));
+    violations.addAll(ReservedAborts.judge(history, serial, limits));
     return conclude(history, repeated, violations);
   }
 

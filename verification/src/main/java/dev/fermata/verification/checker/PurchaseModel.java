@@ -15,23 +15,13 @@ import java.util.Objects;
 
 /** Tidewell's purchase, as its contract describes it. */
 final class PurchaseModel implements Model {
-  private final ReservedItems reserved;
-
-  PurchaseModel(ReservedItems reserved) {
-    this.reserved = reserved;
-  }
-
   @Override
   public WorkflowEffects judge(WorkflowEvidence ended) {
     judgeNegotiation(ended);
     return switch (ended.outcome().reason()) {
       case null -> judgeOrder(ended);
       case "sold-out" -> soldOut(ended.input());
-      case "reserved" ->
-          explainedIf(
-              ended,
-              ended.input().findValuesAsText("item").stream()
-                  .anyMatch(item -> reserved.mayHaveKept(item, ended)));
+      case ReservedAborts.REASON -> WorkflowEffects.NONE;
       case "no-funds" -> noFunds(ended);
       case "too-few-quotes" -> explainedIf(ended, Quotes.mayBeTooFew(ended));
       case "no-credit" -> explainedIf(ended, mayLackCredit(ended));

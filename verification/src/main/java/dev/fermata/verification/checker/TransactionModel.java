@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
  * A transaction. Its status doesn't say which tuples its takes chose, so a checked run must spell
  * out the whole tuple in each match.
  */
-record TransactionModel(ReservedItems reserved) implements Model {
+final class TransactionModel implements Model {
 
   @Override
   public WorkflowEffects judge(WorkflowEvidence ended) {
@@ -29,10 +29,7 @@ record TransactionModel(ReservedItems reserved) implements Model {
     if (ended.outcome().committed()) {
       return WorkflowEffects.changing(deltas);
     }
-    if ("reserved".equals(ended.outcome().reason())
-        && taken.keySet().stream()
-            .anyMatch(
-                it -> it.channel().equals("stock") && reserved.mayHaveKept(it.key(), ended))) {
+    if (ReservedAborts.REASON.equals(ended.outcome().reason())) {
       return WorkflowEffects.NONE;
     }
     if (!"no-match".equals(ended.outcome().reason())) {

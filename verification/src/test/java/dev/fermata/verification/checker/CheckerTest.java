@@ -124,7 +124,7 @@ class CheckerTest {
   }
 
   @Test
-  void reservedIsTrueOnlyOnceTheItemIsAskedFor() {
+  void reservedIsTrueOnlyOnceTooMuchOfTheItemIsAskedFor() {
     var take = "{\"take\":[{\"channel\":\"stock\",\"key\":\"i\",\"match\":{}}]}";
     var reserving = "{\"reserve\":true,\"lines\":" + LINES + "}";
     add(new Submission("t", Submission.TRANSACTION, take, 100));
@@ -134,6 +134,21 @@ class CheckerTest {
 
     add(new Submission("early", "purchase", reserving, 299));
     assertThat(broken()).doesNotContain(Rule.BUSINESS_REASON);
+
+    var plenty = "{\"put\":[{\"channel\":\"stock\",\"key\":\"i\",\"count\":2}]}";
+    add(new Submission("more", Submission.TRANSACTION, plenty, 20));
+    add(new Outcome("more", "2", null, null, 30));
+    assertThat(broken()).contains(Rule.BUSINESS_REASON);
+  }
+
+  @Test
+  void reservedByNobodyElseOrLongAgo() {
+    var reserving = "{\"reserve\":true,\"lines\":" + LINES + "}";
+    long hour = 3_600_000_000L;
+    add(new Submission("old", "purchase", reserving, 100), new Event.Cancellation("old", 150));
+    add(new Outcome("old", null, null, "cancelled", 200));
+    add(new Submission("new", "purchase", reserving, hour));
+    assertBroken(Rule.BUSINESS_REASON, new Outcome("new", null, null, "reserved", hour + 100));
   }
 
   @Test
