@@ -337,8 +337,11 @@ class DamagedFilesTest {
       List<String> tables = tablesIn(state);
       assertThat(tables).hasSize(39);
       Files.write(manifest, flushed);
+      // Trash can vanish while the files are set aside, so it must be left alone.
+      var trash = Files.createFile(state.resolve("000999.sst.trash")).getFileName();
       new Database(state, options, new DamageReports()).close();
       assertThat(tablesIn(root)).containsAll(tables);
+      assertThat(root.resolve("1.damaged")).isDirectoryNotContaining(it -> it.endsWith(trash));
     }
   }
 

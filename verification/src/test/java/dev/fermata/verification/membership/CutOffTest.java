@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,23 @@ class CutOffTest {
 
     fleet.cutOff.clear();
     assertThat(read(fleet, node)).isInstanceOf(Outcome.Done.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n1", "n2"})
+  void aNodeThatHearsAMajorityWaitsOutASlowElection(String node) {
+    var fleet = Fleet.founded(1, 3, 4, 3);
+    fleet.kill("n3");
+    fleet.dropped = (_, packet) -> packet.hasReplication();
+    fleet.scheduler.runFor(3_000);
+
+    var answers = new ArrayList<Outcome<Snapshots.Reading>>();
+    fleet.node(node).lane(1).clientService().read(STOCK, 10, null, answers::add);
+    fleet.scheduler.runFor(4_000);
+    fleet.dropped = (_, _) -> false;
+
+    fleet.awaitThat("it is answered", () -> !answers.isEmpty());
+    assertThat(answers.getFirst()).isInstanceOf(Outcome.Done.class);
   }
 
   private static long millisToGiveUp(Fleet fleet, String node) {
