@@ -23,7 +23,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 | T11 | A program that holds something unsavable is replayed from zero | Fixed: see [bug 63](../bugs/63-replay-from-zero.md). |
 | T12 | Clients that never back off can keep a cold cluster overloaded | Fixed: see [bug 73](../bugs/73-cold-cluster-stays-overloaded.md). |
 | [T13](T13-cuts-beyond-one-relay.md) | Commits wait across a cut that one relay cannot mend | No promise is broken. |
-| [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80. |
+| [T14](T14-ids-after-the-retention.md) | After `--outcome-retention` an id runs again | Fixed, as bugs 2 and 80. |
 | [T15](T15-ending-below-a-backup.md) | A workflow that changed no tuple comes back from a backup as running | Fixed, but for read-only workflows that wait, where no fix is possible. Known issue 81. |
 | [T16](T16-trusted-disks.md) | A trusted disk votes without catching up | The operator's choice. |
 | [T17](T17-control-group.md) | Nothing is read without the control group's majority | Fixed by placement, but for a moment after a move, for which no fix is possible. Known issue 62. |

@@ -1,15 +1,10 @@
-# T14. After `--outcome-retention` an id runs again
+# T14. After `--outcome-retention` an id ran again
 
-**Fixed for the cluster's own starts. For a client's, no fix is possible within a retention. Known issue 80.**
+**Fixed:** for the cluster's own starts as [bug 2](../bugs/02-started-twice.md), and for a client's as [bug 80](../bugs/80-repeat-after-the-retention.md).
 
-Children and the runs of triggers start once, however late a repeat comes ([bug 2](../bugs/02-started-twice.md)), and also [after a wrong clock](../bugs/schedule-after-a-wrong-clock.md).
-
-A client chooses its own ids, and the operator chooses how long their outcomes are kept: seven days unless told otherwise.
+This page once argued that no fix is possible, from two histories:
 
 1. A client uses an id for the first time. The workflow must run.
-2. The id has run, its outcome was purged, and the client's repeat arrives only now, perhaps through a node that was paused for a week.
+2. The id has run, its outcome was purged, and the client's repeat arrives only now.
 
-The request and the home's state are the same. Only a record of every id that was ever used tells them apart, and that is what a retention gives up.
-A deadline in the request would rest on the client's clock. An operator who wants the promise for good sets a retention of many years and no limit in bytes, and pays for it in disk.
-
-`AssumptionsTest.aClientsRepeatCommitsNothingHoweverLateItComes` is expected to fail.
+Only a record of every id that was ever used tells them apart. That is a price and no proof, and homes now keep that record.

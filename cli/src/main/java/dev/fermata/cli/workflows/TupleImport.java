@@ -22,6 +22,7 @@ final class TupleImport {
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
+  private static final int GONE = 410;
 
   /**
    * @param put how many lines this run has put
@@ -78,6 +79,13 @@ final class TupleImport {
         throw new IllegalStateException(
             ("%s differ from those that an earlier run sent as --id %s. Change them back to go on."
                     + " A new id would put all lines again, so give added lines a file of their own.")
+                .formatted(linesOf(batch), id),
+            e);
+      }
+      if (e instanceof RefusedException refused && refused.status() == GONE) {
+        throw new IllegalStateException(
+            ("%s were sent as --id %s so long ago that the outcome is no longer kept."
+                    + " To put all lines again, give a new --id.")
                 .formatted(linesOf(batch), id),
             e);
       }

@@ -3,6 +3,7 @@ package dev.fermata.core.shard;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.state.Retention;
+import dev.fermata.core.home.state.UsedIds;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.Sweep;
@@ -35,7 +36,8 @@ final class SplitCleaner {
     CHANNELS,
     CHANGES,
     WORKFLOWS,
-    FINISHED
+    FINISHED,
+    USED_IDS
   }
 
   private record Range(Part part, byte[] from, byte[] to) {}
@@ -56,7 +58,8 @@ final class SplitCleaner {
             new Range(Part.CHANNELS, Tables.TICKETS.bytes(), Tables.RESERVED.end()),
             new Range(Part.CHANGES, Tables.RECENT.bytes(), shard.space.recent.endOfSegments()),
             new Range(Part.WORKFLOWS, WorkflowTable.firstRecord(), WorkflowTable.endOfRecords()),
-            new Range(Part.FINISHED, Retention.firstBatch(), shard.home.endOfBatches()));
+            new Range(Part.FINISHED, Retention.firstBatch(), shard.home.endOfBatches()),
+            new Range(Part.USED_IDS, UsedIds.first(), UsedIds.end()));
   }
 
   static void apply(Sweep sweep, Shard shard) {
@@ -71,6 +74,7 @@ final class SplitCleaner {
     sweep.getSegmentsList().forEach(it -> shard.space.recent.keepOnly(it, shard.owned::owns));
     sweep.getWorkflowsList().forEach(shard.home::discard);
     sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::isHomeOf));
+    sweep.getUsedIdsList().forEach(shard.home::discardUsedId);
     shard.owned.sweptUpTo(sweep.getNext());
   }
 
@@ -141,6 +145,11 @@ final class SplitCleaner {
         }
       }
       case FINISHED -> sweep.addBatches(Retention.numberOfBatch(key));
+      case USED_IDS -> {
+        if (!shard.owned.isHomeOf(UsedIds.idOf(key))) {
+          sweep.addUsedIds(UsedIds.idOf(key));
+        }
+      }
     }
   }
 }

@@ -155,7 +155,7 @@ final class Options {
       paramLabel = "TIME",
       converter = Durations.class,
       description =
-          "How long a finished workflow's outcome is kept. After that, its id starts a new workflow.")
+          "How long a finished workflow's outcome is kept. After that, a request with its id is refused.")
   Duration outcomeRetention = HomePolicy.DEFAULT.outcomeRetention();
 
   @Option(

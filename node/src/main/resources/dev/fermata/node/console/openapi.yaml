@@ -28,7 +28,7 @@ paths:
     put:
       operationId: startWorkflow
       summary: Start a workflow
-      description: The same id with an equal JSON value is the same workflow. With another it is 409.
+      description: The same id with an equal JSON value is the same workflow. With another it is 409. Once the outcome is no longer kept, either is 410.
       parameters:
         - name: traceparent
           in: header
@@ -1248,7 +1248,7 @@ components:
               status: { type: integer }
               detail: { type: string }
               recorded: { type: boolean, description: 'In the 410 of a message that came in time, but got no reply.' }
-              forgotten: { type: boolean, description: In the 410 of a message whose earlier tries are no longer known. }
+              forgotten: { type: boolean, description: 'In the 410 of a start, a transaction or a message whose earlier tries are no longer known.' }
 
   schemas:
     Grant:

@@ -44,7 +44,7 @@ final class ChangePages {
       net.merge(new Tuple(delta.channel(), delta.key(), delta.tuple()), delta.count(), Long::sum);
     }
     net.values().removeIf(count -> count == 0);
-    var id = Event.Submission.idOf(commit.name());
+    var id = commit.name();
     net.forEach(
         (tuple, count) ->
             committed

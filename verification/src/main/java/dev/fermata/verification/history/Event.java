@@ -39,11 +39,6 @@ public sealed interface Event {
   record Submission(String workflow, String type, String input, long beganAt)
       implements OfWorkflow {
     public static final String TRANSACTION = "transaction";
-
-    /** The id in the cluster. In the history, each reuse of an id adds an apostrophe to it. */
-    public static String idOf(String story) {
-      return story.replace("'", "");
-    }
   }
 
   /** Every try at a submission was refused, so that it must have left no trace. */

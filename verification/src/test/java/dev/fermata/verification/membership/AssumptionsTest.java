@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClientService;
-import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.shard.Shard;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
@@ -20,7 +18,6 @@ import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.Assumption;
 import dev.fermata.verification.known.KnownBug;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -154,21 +151,6 @@ class AssumptionsTest {
     fleet.scheduler.runFor(60_000);
 
     assertThat(arrivals).as("requests after the workflow's end").isEmpty();
-  }
-
-  @Test
-  @KnownBug(number = 80, failsWith = "copies of the tuple")
-  void aClientsRepeatCommitsNothingHoweverLateItComes() {
-    var brief = new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
-    fleet = new Fleet(1, 3, new Shard.Settings(brief));
-    fleet.found("n1", 1, 3);
-    fleet.awaitRest();
-    put("n1");
-    fleet.scheduler.runFor(20_000);
-
-    put("n1");
-
-    assertThat(copiesAt("n1")).as("copies of the tuple").hasValue(1);
   }
 
   @Test

@@ -52,6 +52,8 @@ final class ChildStarter implements LeaderTask {
   /** How much one tick of a scan loads in vain, beyond one workflow. */
   private static final int SCAN_BYTES = 1 << 20;
 
+  private static final Set<Refusal> ID_IS_NOT_FREE = Set.of(Refusal.ID_TAKEN, Refusal.ID_USED);
+
   private static final Due FIRST = new Due(SuspendedIndex.NOW, "");
 
   /**
@@ -206,7 +208,7 @@ final class ChildStarter implements LeaderTask {
             response -> {
               if (response.getRefusal() == Refusal.OVERLOADED) {
                 send(starts, child);
-              } else if (response.getRefusal() == Refusal.ID_TAKEN
+              } else if (ID_IS_NOT_FREE.contains(response.getRefusal())
                   && !child.getSpareId().isEmpty()) {
                 var spare = child.toBuilder().setWorkflow(child.getSpareId()).setTakenId(id);
                 send(starts, spare.clearSpareId().build());

@@ -177,6 +177,10 @@ public final class Home {
     workflows.discard(workflow);
   }
 
+  public void discardUsedId(String id) {
+    workflows.usedIds().discard(id);
+  }
+
   /** See {@link Retention#keepOnly}. */
   public void keepOnly(long batch, Predicate<String> ids) {
     retention.keepOnly(batch, ids);
@@ -254,6 +258,9 @@ public final class Home {
     var existing = workflows.find(start.getWorkflow());
     if (existing != null) {
       return restart(existing, start);
+    }
+    if (workflows.usedIds().forbid(start)) {
+      return refusal(Refusal.ID_USED);
     }
     var workflow = workflows.create(start, time);
     workflow.startedBy(command.getStartNonce());

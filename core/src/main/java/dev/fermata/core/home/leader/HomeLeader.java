@@ -375,7 +375,7 @@ public final class HomeLeader implements Home.Listener {
     if (request.hasListedAt()) {
       command.setListedAt(request.getListedAt());
     }
-    if (home.workflows.expect(start.getWorkflow())) {
+    if (!home.workflows.usedIds().forbid(start) && home.workflows.expect(start.getWorkflow())) {
       long nonce = loop.random().nextLong() | 1;
       var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;
       long time = homeLog.proposeBatched(command.setStartNonce(nonce).build(), then);
@@ -414,9 +414,13 @@ public final class HomeLeader implements Home.Listener {
 
   private HomeResponse lookUp(Start start) {
     var workflow = home.workflows.find(start.getWorkflow());
-    return workflow == null
-        ? Home.refusal(HomeResponse.Refusal.NO_SUCH_WORKFLOW)
-        : Home.restart(workflow, start);
+    if (workflow != null) {
+      return Home.restart(workflow, start);
+    }
+    return Home.refusal(
+        home.workflows.usedIds().forbid(start)
+            ? HomeResponse.Refusal.ID_USED
+            : HomeResponse.Refusal.NO_SUCH_WORKFLOW);
   }
 
   private HomeResponse childrenOf(String id) {

@@ -7,7 +7,7 @@ import java.time.Duration;
  * The operator's settings for homes.
  *
  * @param journalRetention how long a finished workflow's journal and answers are kept
- * @param outcomeRetention how long its id and outcome are kept; after that the id is free again
+ * @param outcomeRetention how long its outcome is kept; after that a repeat is refused
  * @param maxJournalBytes how many bytes of those journals a shard keeps, before compression; 0 for
  *     no limit
  * @param maxOutcomeBytes the same for outcomes
@@ -49,6 +49,7 @@ public record HomePolicy(
         .setMaxJournalBytes(maxJournalBytes)
         .setMaxOutcomeBytes(maxOutcomeBytes)
         .setExcessOutcomesBefore(now - MIN_OUTCOME_RETENTION.toMillis())
+        .setKeepsIds(true)
         .build();
   }
 }

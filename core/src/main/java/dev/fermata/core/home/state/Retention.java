@@ -15,7 +15,8 @@ import java.util.function.Predicate;
  * order in which they finished. One cursor over the batches drops journals, and a second cursor
  * behind it drops outcomes. A batch's histories are in the {@link HistorySegments} segment of the
  * same number, except those of workflows that are too large or may still change. A workflow that is
- * {@link Pins pinned} when its outcome is due is listed again, in the newest batch.
+ * {@link Pins pinned} when its outcome is due is listed again, in the newest batch. Of the others,
+ * only the {@link UsedIds} remain.
  */
 public final class Retention {
   /** About the bytes of an outcome's key, digest and entry in a batch of finished workflows. */
@@ -64,11 +65,18 @@ public final class Retention {
       workflow.filing.deliveredAt = time;
     }
     makeRoom(time / 1000);
-    list(workflow, workflows.archive(workflow, retained.getOpen()), time);
+    list(
+        workflow,
+        workflows.archive(workflow, retained.getOpen()),
+        UsedIds.isChosen(workflow.start()),
+        time);
   }
 
-  private void list(WorkflowState workflow, long journalBytes, long time) {
+  private void list(WorkflowState workflow, long journalBytes, boolean idIsChosen, long time) {
     makeRoom(time / 1000);
+    if (!idIsChosen) {
+      open.addGeneratedIds(workflow.id());
+    }
     long outcomeBytes =
         OUTCOME_OVERHEAD_BYTES + workflow.status().getSerializedSize() + workflow.receipts.bytes();
     if (workflow.filing.archived) {
@@ -99,7 +107,7 @@ public final class Retention {
       purgeJournals(retained.getJournals());
     }
     for (int i = 0; i < MAX_BATCHES_AT_ONCE && outcomesAreDue(purge); i++) {
-      purgeOutcomes(retained.getOutcomes(), time);
+      purgeOutcomes(retained.getOutcomes(), purge.getKeepsIds(), time);
     }
   }
 
@@ -125,7 +133,9 @@ public final class Retention {
       return;
     }
     var batch = read(number);
-    var kept = batch.toBuilder().clearWorkflows().clearArchived().clearLocators();
+    var kept =
+        batch.toBuilder().clearWorkflows().clearArchived().clearLocators().clearGeneratedIds();
+    batch.getGeneratedIdsList().stream().filter(ids).forEach(kept::addGeneratedIds);
     batch.getWorkflowsList().stream().filter(ids).forEach(kept::addWorkflows);
     for (int i = 0; i < batch.getArchivedCount(); i++) {
       if (ids.test(batch.getArchived(i))) {
@@ -206,24 +216,33 @@ public final class Retention {
     count(-batch.getJournalBytes(), 0);
   }
 
-  private void purgeOutcomes(long number, long time) {
+  private void purgeOutcomes(long number, boolean keepsIds, long time) {
     var batch = read(number);
+    Predicate<String> isChosen = id -> !batch.getGeneratedIdsList().contains(id);
+    Consumer<String> purged =
+        id -> {
+          if (keepsIds && isChosen.test(id) && workflows.isOwn(id)) {
+            workflows.usedIds().add(id);
+          }
+        };
     for (int i = 0; i < batch.getArchivedCount(); i++) {
       var id = batch.getArchived(i);
       var pinned = workflows.pins().has(id) ? workflows.find(id) : null;
       if (pinned == null) {
         workflows.deleteArchived(id, batch.getLocators(i));
+        purged.accept(id);
       } else {
-        list(pinned, 0, time);
+        list(pinned, 0, isChosen.test(id), time);
       }
     }
     forEachUnarchived(
         batch,
         workflow -> {
           if (workflows.pins().has(workflow.id())) {
-            list(workflow, 0, time);
+            list(workflow, 0, isChosen.test(workflow.id()), time);
           } else {
             workflows.delete(workflow);
+            purged.accept(workflow.id());
           }
         });
     store.delete(Table.BATCHES.key(number));

@@ -23,6 +23,7 @@ enum Table {
   HISTORIES(0x5a),
   BATCHES(0x5b),
   PINS(0x62),
+  USED_IDS(0x63),
   BACKUP_FENCE(0x6e),
   RESTORE(0x6d);
 

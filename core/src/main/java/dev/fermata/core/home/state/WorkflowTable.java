@@ -63,6 +63,7 @@ public final class WorkflowTable {
   private final UnindexedWorkflows unindexed;
   private final CallQueue callQueue;
   private final Pins pins;
+  private final UsedIds usedIds;
   private final Restores restores;
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<WorkflowState> changed = new LinkedHashSet<>();
@@ -98,6 +99,7 @@ public final class WorkflowTable {
     this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
     this.pins = new Pins(store);
+    this.usedIds = new UsedIds(store);
     this.restores = new Restores(store);
   }
 
@@ -108,6 +110,10 @@ public final class WorkflowTable {
 
   public Pins pins() {
     return pins;
+  }
+
+  public UsedIds usedIds() {
+    return usedIds;
   }
 
   public Restores restores() {

@@ -9,7 +9,9 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Starter;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
 import java.nio.ByteBuffer;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finished workflows are purged by age or by size, oldest first. */
 class RetentionTest {
@@ -45,6 +49,48 @@ class RetentionTest {
     assertThat(outcomes()).isZero();
     assertThat(replica.home.retention.journalBytes()).isZero();
     assertThat(replica.home.retention.outcomeBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5_000})
+  void aPurgedIdStartsNothing(int inputBytes) {
+    finishAll(inputBytes);
+    purge(new HomePolicy(HOUR, DAY, false), 2 * DAY.toMillis());
+    replica.restart();
+
+    assertThat(start("w7", inputBytes, 2 * DAY.toMillis()).getRefusal())
+        .isEqualTo(HomeResponse.Refusal.ID_USED);
+    assertThat(outcomes()).isZero();
+  }
+
+  @Test
+  void onlyIdsThatUsersChoseAreKept() {
+    var parent = Starter.newBuilder().setParent("p");
+    for (var start :
+        List.of(
+            Start.newBuilder().setWorkflow("by-trigger").setParty(Party.TRIGGERS),
+            Start.newBuilder().setWorkflow("by-chance").setStarter(parent),
+            Start.newBuilder().setWorkflow("by-parent").setStarter(parent).setSpareId("s"))) {
+      replica.home.apply(HomeCommand.newBuilder().setStart(start).build(), 0);
+      replica.home.apply(HomeCommand.newBuilder().setCancel(start.getWorkflow()).build(), 0);
+    }
+    purge(new HomePolicy(HOUR, DAY, false), 2 * DAY.toMillis());
+    List.of("by-chance", "by-parent").forEach(replica.home.workflows.pins()::remove);
+    purge(new HomePolicy(HOUR, DAY, false), 4 * DAY.toMillis());
+
+    assertThat(keysWith("by-")).isOne();
+    assertThat(keysWith("by-parent")).isOne();
+  }
+
+  @Test
+  void aPurgeInAnOldLogStillFreesItsIds() {
+    start("w0", 10, 0);
+    replica.home.apply(HomeCommand.newBuilder().setCancel("w0").build(), 0);
+    long now = 2 * DAY.toMillis();
+    var old = new HomePolicy(HOUR, DAY, false).purgeAt(now).toBuilder().clearKeepsIds();
+    replica.home.apply(HomeCommand.newBuilder().setPurge(old).build(), now);
+
+    assertThat(start("w0", 11, now).hasStatus()).isTrue();
   }
 
   @Test

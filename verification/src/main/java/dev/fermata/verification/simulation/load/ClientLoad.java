@@ -25,7 +25,6 @@ import dev.fermata.verification.simulation.programs.SideEffects;
 import dev.fermata.verification.simulation.programs.Trades;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.ClusterShape;
-import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
@@ -302,18 +301,9 @@ public final class ClientLoad {
     return order;
   }
 
-  /**
-   * A late cancel would rightly end the new workflow, so such an id is left alone. So is the first,
-   * which may end before the deploys do.
-   */
-  private void perhapsReuse(Submission purged) {
-    if (!purged.equals(orders.getFirst())
-        && purged.cancelledAt().isEmpty()
-        && purged.id.equals(purged.submission.workflow())
-        && random.chance(0.3)) {
-      world.reach(CoveragePoint.ID_REUSED);
-      fleet.purges.reuse(purged.id);
-      place(purged.id + "'", inputs.alwaysCommitting());
+  private void perhapsRepeat(Submission purged) {
+    if (random.chance(0.3)) {
+      purged.repeatTooLate();
     }
   }
 
@@ -331,7 +321,7 @@ public final class ClientLoad {
       order.release(
           () -> {}); // The outcome is kept for as long as one of its calls is undelivered.
     } else if (isPurging()) {
-      order.release(() -> order.awaitPurge(() -> perhapsReuse(order)));
+      order.release(() -> order.awaitPurge(() -> perhapsRepeat(order)));
     }
     if (random.chance(0.5)) {
       look();

@@ -71,6 +71,9 @@ public final class DossierLoad {
   /** The dossiers whose endings are yet to be compared with their notices. */
   private final Set<String> unjudged = new TreeSet<>();
 
+  /** Those whose starts have not been answered. */
+  private final Set<String> starting = new TreeSet<>();
+
   /** Those that it may cancel. */
   private final Set<String> threatened = new HashSet<>();
 
@@ -86,15 +89,9 @@ public final class DossierLoad {
     takesPart = random.chance(SHARE_OF_RUNS);
     migrates = random.chance(0.5);
     purging = fleet.shape.theme() == ClusterShape.Theme.PURGING;
-    registry = new Registry(world, random, this::runsOnce);
+    // Afterwards, a restored cluster may run workflows again.
+    registry = new Registry(world, random, () -> !isDone);
     services.add(Registry.NAME, registry::serve);
-  }
-
-  /**
-   * A restored cluster runs workflows again, and a purged child's id is free for another parent.
-   */
-  private boolean runsOnce(String id) {
-    return !isDone && !(purging && id.startsWith("digest-"));
   }
 
   public void open() {
@@ -190,18 +187,14 @@ public final class DossierLoad {
   }
 
   private void start(String id, Dossiers.Case matter) {
-    long beganAt = world.scheduler.millis();
+    starting.add(id);
     clients.<Status>expectSuccess(
         "the start of " + id,
-        (lane, then) -> {
-          purges.onStartRequested(id);
-          lane.clientService().start(id, "dossier", LargeChannel.canonical(matter), "", then);
-        },
+        (lane, then) ->
+            lane.clientService().start(id, "dossier", LargeChannel.canonical(matter), "", then),
         _ -> {
           started++;
-          if (world.scheduler.millis() - beganAt >= Clients.FIRST_RETRY_MILLIS) {
-            purges.onStartRequested(id); // Another try may still wait in a frozen node.
-          }
+          starting.remove(id);
           if (random.chance(0.3)) {
             threatened.add(id);
             clients.later(
@@ -282,14 +275,12 @@ public final class DossierLoad {
     for (var id : registry.endings.keySet()) {
       if (unjudged.contains(id)) {
         clients.<Status>ask((lane, then) -> lane.clientService().status(id, 0, then), this::judge);
-      } else if (!purges.mayHaveStragglers(id)) {
+      } else if (!starting.contains(id)) {
         purges.release(id);
       }
     }
-    boolean released =
-        !purging || registry.endings.keySet().stream().noneMatch(purges::mayHaveStragglers);
     if (unjudged.isEmpty()
-        && released
+        && starting.isEmpty()
         && (purging || TEAMS.stream().allMatch(this::hasItsDigests))) {
       isDone = true;
       world.reach(CoveragePoint.DOSSIERS_DONE);
@@ -409,23 +400,11 @@ public final class DossierLoad {
   private void transact(String id, Object change, Runnable done) {
     clients.<Status>expectSuccess(
         id,
-        (lane, then) -> {
-          purges.onStartRequested(id);
-          lane.clientService().transact(id, LargeChannel.canonical(change), then);
-        },
+        (lane, then) -> lane.clientService().transact(id, LargeChannel.canonical(change), then),
         _ -> {
-          purges.onStartRequested(id);
-          release(id);
+          purges.release(id);
           done.run();
         });
-  }
-
-  private void release(String id) {
-    if (purging && purges.mayHaveStragglers(id)) {
-      clients.later("the last start of " + id, POLL_MILLIS, () -> release(id));
-    } else {
-      purges.release(id);
-    }
   }
 
   private static Map<String, Object> desk(String key, String field, int number) {

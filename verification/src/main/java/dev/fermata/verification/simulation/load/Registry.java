@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /** The service of the {@link Dossiers}. It checks that a deed or an ending has one key and body. */
 final class Registry {
@@ -24,11 +24,11 @@ final class Registry {
 
   private final World world;
   private final SeededRandom random;
-  private final Predicate<String> runsOnce;
+  private final BooleanSupplier runsOnce;
   private final Map<String, List<Object>> firstRequests = new HashMap<>();
   private final Map<String, Integer> failuresLeft = new HashMap<>();
 
-  Registry(World world, SeededRandom random, Predicate<String> runsOnce) {
+  Registry(World world, SeededRandom random, BooleanSupplier runsOnce) {
     this.world = world;
     this.random = random;
     this.runsOnce = runsOnce;
@@ -41,7 +41,7 @@ final class Registry {
     var name = post.workflow() + "'s " + post.operation();
     var request = List.<Object>of(post.idempotencyKey(), post.body().toStringUtf8());
     var first = firstRequests.computeIfAbsent(name, _ -> request);
-    if (!first.equals(request) && runsOnce.test(post.workflow())) {
+    if (!first.equals(request) && runsOnce.getAsBoolean()) {
       world.fail(Check.ONE_KEY, "%s came as %s, and then as %s".formatted(name, first, request));
     }
     if (post.operation().equals("closed")) {

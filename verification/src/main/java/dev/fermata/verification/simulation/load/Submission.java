@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Submission {
   private static final long POLL_MILLIS = 300;
 
-  /** Its name in the cluster. In the history, each reuse of an id adds an apostrophe. */
   final String id;
 
   final Event.Submission submission;
@@ -40,7 +39,7 @@ final class Submission {
   private int holders;
   private long cancelledAt = -1;
 
-  /** Its client has let go of it, so its outcome may be gone and its id may name another. */
+  /** Its client has let go of it, so its outcome may be gone. */
   private boolean released;
 
   /** {@code ended} hears of the first final status that any of its requests is given. */
@@ -50,7 +49,7 @@ final class Submission {
       SeededRandom random,
       Event.Submission submission,
       BiConsumer<Submission, Event.Outcome> ended) {
-    this.id = Event.Submission.idOf(submission.workflow());
+    this.id = submission.workflow();
     this.purges = fleet.purges;
     this.world = fleet.world;
     this.clients = clients;
@@ -58,30 +57,39 @@ final class Submission {
     this.submission = submission;
     this.ended = ended;
     world.record(submission);
-    fleet.placeHome(submission.workflow(), id);
+    fleet.placeHome(id);
   }
 
   /** Submits it, for the first time or again, and follows it to its end. */
   void submit() {
-    var input = ByteString.copyFromUtf8(submission.input());
     startIsOpen = true;
-    long beganAt = world.scheduler.millis();
-    demand(
-        "the start of " + id,
-        (lane, then) -> {
-          purges.onStartRequested(id);
-          if (submission.type().equals(Event.Submission.TRANSACTION)) {
-            lane.clientService().transact(id, input, then);
+    demand("the start of " + id, start(), () -> startIsOpen = false);
+  }
+
+  /** Its outcome has been purged, so this must be refused. */
+  void repeatTooLate() {
+    clients.retryUntilKnown(
+        "the late repeat of " + id,
+        start(),
+        outcome -> {
+          if (outcome instanceof Outcome.Refused<Status>(var why, _)
+              && why == Outcome.Why.FORGOTTEN) {
+            world.reach(CoveragePoint.LATE_REPEAT_REFUSED);
           } else {
-            lane.clientService().start(id, submission.type(), input, "", then);
-          }
-        },
-        () -> {
-          startIsOpen = false;
-          if (world.scheduler.millis() - beganAt >= Clients.FIRST_RETRY_MILLIS) {
-            purges.onStartRequested(id); // Another try may still wait in a frozen node.
+            world.fail(Check.HONEST_ANSWERS, "a late repeat of %s met %s".formatted(id, outcome));
           }
         });
+  }
+
+  private Clients.Request<Status> start() {
+    var input = ByteString.copyFromUtf8(submission.input());
+    return (lane, then) -> {
+      if (submission.type().equals(Event.Submission.TRANSACTION)) {
+        lane.clientService().transact(id, input, then);
+      } else {
+        lane.clientService().start(id, submission.type(), input, "", then);
+      }
+    };
   }
 
   /** The listener hears of each status that says so. */
@@ -107,9 +115,9 @@ final class Submission {
     holders--;
   }
 
-  /** Lets the outcome be purged, as soon as no start can come again. */
+  /** Lets the outcome be purged, as soon as no client waits for it. */
   void release(Runnable then) {
-    if (startIsOpen || holders > 0 || purges.mayHaveStragglers(id)) {
+    if (startIsOpen || holders > 0) {
       clients.later("the last start of " + id, POLL_MILLIS, () -> release(then));
     } else {
       released = true;

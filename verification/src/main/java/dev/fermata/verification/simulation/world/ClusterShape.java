@@ -33,7 +33,7 @@ public record ClusterShape(
 
   public enum Theme {
     PLAIN,
-    /** Outcomes are purged as soon as their clients are done with them, and ids are used again. */
+    /** Outcomes are purged as soon as their clients are done with them, and starts are repeated. */
     PURGING,
     /** A backup is taken during the faults, and restored into another cluster at the end. */
     BACKUP,

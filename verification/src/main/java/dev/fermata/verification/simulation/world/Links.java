@@ -19,14 +19,12 @@ public final class Links implements MemoryNetwork.Conditions {
   private record Link(String from, String to) {}
 
   private final World world;
-  private final PurgeLimit purges;
   private final SeededRandom random;
   private final int latencyMicros;
   private final Map<Link, long[]> lastArrivals = new HashMap<>();
   private final List<LinkFault> faults = new ArrayList<>();
 
-  Links(World world, PurgeLimit purges) {
-    this.purges = purges;
+  Links(World world) {
     this.world = world;
     this.random = SeededRandom.of(world);
     this.latencyMicros = (int) random.scale(50, 3_000);
@@ -47,10 +45,6 @@ public final class Links implements MemoryNetwork.Conditions {
     long[] delays = {last[0] - world.micros()};
     for (var fault : faults) {
       delays = fault.alter(from, to, packet, delays);
-    }
-    var home = packet.getRequest().getHome();
-    if (home.hasStart() && !home.getStart().hasStarter()) {
-      purges.onStartSent(home.getStart().getWorkflow(), Math.max(1, delays.length));
     }
     if (world.isTraced() && !packet.hasReplication() && !packet.hasPing() && !packet.hasPong()) {
       var fate = Arrays.toString(delays);

@@ -11,26 +11,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each outcome until its client is done with it, and no longer.
  *
- * <p>An operator must choose a retention that outlasts every client's retries, since a start that
- * comes after the purge rightly runs again. A fixed retention that long would outlast every fault
- * too. So the retention is a second, and each purge is cut short before the first outcome that a
- * client still needs. Holds, workers, inquiries and the cluster's own starts get no such
- * protection.
+ * <p>A client must learn its outcome, or the history could not be checked. A fixed retention that
+ * long would outlast every fault. So the retention is a second, and each purge is cut short before
+ * the first outcome that a client still needs. Delayed starts, holds, workers and inquiries get no
+ * such protection.
  */
 public final class PurgeLimit {
-  /** Longer than a node keeps a request and a fault delays it. */
-  private static final long STRAGGLER_MILLIS = 20_000;
-
-  private record Starts(int count, long lastAtMillis) {}
-
-  private final World world;
-  private final Map<String, Starts> requests = new HashMap<>();
-  private final Map<String, Starts> packets = new HashMap<>();
   private final Set<Long> endings = new HashSet<>();
   private final Set<String> released = new HashSet<>();
 
@@ -39,45 +29,9 @@ public final class PurgeLimit {
 
   private final Map<Integer, Long> shardTimes = new HashMap<>();
 
-  PurgeLimit(World world) {
-    this.world = world;
-  }
-
-  /** A client has given a node the start of this workflow. */
-  public void onStartRequested(String id) {
-    note(requests, id, 1);
-  }
-
-  void onStartSent(String id, int copies) {
-    note(packets, id, copies);
-  }
-
-  private void note(Map<String, Starts> starts, String id, int count) {
-    var now = new Starts(count, world.scheduler.millis());
-    starts.merge(id, now, (old, _) -> new Starts(old.count + count, now.lastAtMillis));
-  }
-
-  /** For a start that has been answered: whether a repeat of it may still be on its way. */
-  public boolean mayHaveStragglers(String id) {
-    return isRecentRepeat(requests.get(id)) || isRecentRepeat(packets.get(id));
-  }
-
-  private boolean isRecentRepeat(@Nullable Starts starts) {
-    return starts != null
-        && starts.count > 1
-        && world.scheduler.millis() - starts.lastAtMillis < STRAGGLER_MILLIS;
-  }
-
   public void release(String id) {
     released.add(id);
     needed.values().forEach(workflows -> workflows.remove(id));
-  }
-
-  /** The id is about to name another workflow. */
-  public void reuse(String id) {
-    released.remove(id);
-    requests.remove(id);
-    packets.remove(id);
   }
 
   void onApplied(int group, Object applied, Object result) {

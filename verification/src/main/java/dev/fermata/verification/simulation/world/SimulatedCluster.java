@@ -47,8 +47,8 @@ public final class SimulatedCluster {
     this.shape = shape;
     this.bounds = shape.bounds();
     this.outside = outside;
-    this.purges = new PurgeLimit(world);
-    this.links = new Links(world, purges);
+    this.purges = new PurgeLimit();
+    this.links = new Links(world);
     this.appliedLog = new AppliedLog(world, purges);
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
@@ -162,8 +162,8 @@ public final class SimulatedCluster {
   }
 
   /** Tells the history where a workflow's home lies, given its name there and its id. */
-  public void placeHome(String workflow, String id) {
-    outages.place(true, workflow, id);
+  public void placeHome(String workflow) {
+    outages.place(true, workflow, workflow);
   }
 
   void onStarted(Computer computer) {

@@ -1,0 +1,89 @@
+package dev.fermata.verification.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.shard.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class UsedIdsTest {
+  private static final List<String> NODES = List.of("n1", "n2", "n3");
+  private static final ByteString PUT =
+      ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"notes\",\"key\":\"k\",\"tuple\":{}}]}");
+  private static final HomePolicy BRIEF =
+      new HomePolicy(Duration.ofSeconds(1), Duration.ofSeconds(2), false);
+
+  private final Fleet fleet = new Fleet(1, 3, new Shard.Settings(BRIEF));
+
+  @BeforeEach
+  void commitAndPurge() {
+    fleet.found("n1", 1, 3);
+    fleet.awaitRest();
+    assertThat(putAll("old")).allMatch(UsedIdsTest::isCommitted);
+    fleet.scheduler.runFor(20_000);
+  }
+
+  @Test
+  void aRepeatAfterTheRetentionIsRefused() {
+    assertOnlyNewIdsCommit();
+  }
+
+  @Test
+  void soItIsAfterARestartOfAll() {
+    NODES.forEach(fleet::kill);
+    NODES.forEach(fleet::start);
+    fleet.awaitRest();
+
+    assertOnlyNewIdsCommit();
+  }
+
+  @Test
+  void soItIsAfterASplit() {
+    Outcome<Integer> asked = fleet.await(then -> fleet.admin("n1").reshard(4, then));
+    assertThat(asked).isInstanceOf(Outcome.Done.class);
+    fleet.awaitThat("all shards serve", () -> Groups.shardCount(fleet.view()) == 4);
+    fleet.scheduler.runFor(10_000);
+
+    assertOnlyNewIdsCommit();
+  }
+
+  @Test
+  void aRepeatOfATypeThatIsGoneIsNotCalledInvalid() {
+    var input = ByteString.copyFromUtf8("{}");
+    Outcome<Status> outcome =
+        fleet.await(
+            then ->
+                fleet.node("n1").lane(1).clientService().start("old0", "gone", input, "", then));
+
+    assertThat(outcome).matches(UsedIdsTest::isForgotten);
+  }
+
+  private void assertOnlyNewIdsCommit() {
+    assertThat(putAll("old")).allMatch(UsedIdsTest::isForgotten);
+    assertThat(putAll("new")).allMatch(UsedIdsTest::isCommitted);
+  }
+
+  private List<Outcome<Status>> putAll(String prefix) {
+    var clients = fleet.node("n1").lane(1).clientService();
+    return IntStream.range(0, 20)
+        .<Outcome<Status>>mapToObj(
+            n -> fleet.await(then -> clients.transact(prefix + n, PUT, then)))
+        .toList();
+  }
+
+  private static boolean isCommitted(Outcome<Status> outcome) {
+    return outcome instanceof Outcome.Done<Status>(var status) && status.getEnding().getCommitted();
+  }
+
+  private static boolean isForgotten(Outcome<Status> outcome) {
+    return outcome instanceof Outcome.Refused<Status>(var why, _) && why == Outcome.Why.FORGOTTEN;
+  }
+}
