@@ -28,20 +28,24 @@ public final class Inspector {
   /** The limit is low because each extraction may hold 128 MiB. */
   private static final int MAX_EXTRACTIONS = 2;
 
+  /** Each holds pages of many shards. */
+  private static final int MAX_LISTS = 8;
+
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
   private static final long MAX_INSPECTED_EVENTS = 20_000;
 
   private final Router router;
   private final Loop loop;
   private final ProgramLoader programLoader;
-  private final Turns turns;
-  private int extractions;
+  private final Turns lists;
+  private final Turns extractions;
 
   public Inspector(Router router, Loop loop, ProgramLoader programLoader) {
     this.router = router;
     this.loop = loop;
     this.programLoader = programLoader;
-    this.turns = new Turns(loop);
+    this.lists = new Turns(loop, MAX_LISTS);
+    this.extractions = new Turns(loop, MAX_EXTRACTIONS);
   }
 
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
@@ -96,7 +100,7 @@ public final class Inspector {
   /** Lists a page of the reservations on one channel. */
   public void reservations(ListTickets list, Consumer<Outcome<TicketPage>> then) {
     if (hasJoined(then)) {
-      turns.ask(Namespace.of(list.getChannel().getName()), end -> askForTickets(list, end), then);
+      lists.ask(Namespace.of(list.getChannel().getName()), end -> askForTickets(list, end), then);
     }
   }
 
@@ -180,7 +184,7 @@ public final class Inspector {
       Function<ScatterGather.Result, T> summary,
       Consumer<Outcome<T>> then) {
     if (hasJoined(then)) {
-      turns.ask(
+      lists.ask(
           asker,
           end ->
               ScatterGather.ask(
@@ -198,21 +202,15 @@ public final class Inspector {
       long mostEvents,
       Consumer<Outcome<T>> then,
       BiConsumer<HistoryExporter<T>, Extracted> finish) {
-    if (extractions >= MAX_EXTRACTIONS) {
-      then.accept(Turns.tooMany());
-    } else if (hasJoined(then)) {
-      extractions++;
+    if (hasJoined(then)) {
       var first = Extract.newBuilder().setWorkflow(id).setMostEvents(mostEvents).build();
-      var exporter =
-          new HistoryExporter<T>(
-              router,
-              loop,
-              first,
-              outcome -> {
-                extractions--;
-                then.accept(outcome);
-              });
-      exporter.fetch(found -> finish.accept(exporter, found));
+      extractions.<T>ask(
+          Namespace.of(id),
+          end -> {
+            var exporter = new HistoryExporter<>(router, loop, first, end);
+            exporter.fetch(found -> finish.accept(exporter, found));
+          },
+          then);
     }
   }
 

@@ -1,4 +1,6 @@
 package dev.fermata.core.inspect;
+import java.util.Objects;
+import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
@@ -12,21 +14,22 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Lets a lane ask only a few lists at once, since each holds pages of many shards. The others wait
- * by namespace, which take turns, and are refused if they are too many or have waited too long.
+ * Lets a lane ask only a few costly questions at once. The others wait by namespace, which take
+ * turns, and are refused if they are too many or have waited too long.
  */
 final class Turns {
-  private static final int MAX_RUNNING = 8;
   private static final int MAX_WAITING = 1_000;
 
-  private record Waiting(long deadline, Runnable begin, Runnable refuse) {}
+  private record Waiting(Namespace asker, long deadline, Runnable begin, Runnable refuse) {}
 
   private final Loop loop;
-  private final SequencedMap<Namespace, Queue<Waiting>> waiting = new LinkedHashMap<>();
+  private final int maxRunning;
+  private final FairLines<Waiting> waiting = new FairLines<>(Waiting::asker);
   private final FairPlaces places = new FairPlaces(MAX_WAITING);
   private int running;
 
-  Turns(Loop loop) {
+  Turns(Loop loop, int maxRunning) {
+    this.maxRunning = maxRunning;
     this.loop = loop;
   }
 
@@ -45,9 +48,7 @@ final class Turns {
         };
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     places.take(asker);
-    waiting
-        .computeIfAbsent(asker, _ -> new ArrayDeque<>())
-        .add(new Waiting(deadline, () -> question.accept(end), () -> then.accept(tooMany())));
+    waiting.add(new Waiting(asker, deadline, () -> question.accept(end), () -> then.accept(tooMany())));
     beginNext();
   }
 
@@ -57,13 +58,9 @@ final class Turns {
   }
 
   private void beginNext() {
-    while (running < MAX_RUNNING && !waiting.isEmpty()) {
-      var line = waiting.pollFirstEntry();
-      var next = line.getValue().remove();
-      places.release(line.getKey());
-      if (!line.getValue().isEmpty()) {
-        waiting.putLast(line.getKey(), line.getValue());
-      }
+    while (running < maxRunning && !waiting.isEmpty()) {
+      var next = Objects.requireNonNull(waiting.poll());
+      places.release(next.asker);
       if (loop.millis() > next.deadline) {
         next.refuse.run();
       } else {

@@ -1,4 +1,8 @@
 package dev.fermata.core.worker;
+import java.util.HashMap;
+import java.util.Map;
+import dev.fermata.core.admission.Holdings;
+import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.schema.Wake;
@@ -14,11 +18,14 @@ import org.jspecify.annotations.Nullable;
  * bound their number.
  *
  * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
- * So neither a lack of memory nor one run that is stuck can stop a lane.
+ * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace
+ * stop another, which always has room for a small run.
  */
 final class ActiveRuns {
   /** Runs are charged in multiples of this, which also covers their fixed parts. */
   private static final int UNIT_BYTES = 16 << 10;
+
+  private static final int SMALL_RUN_BYTES = 16 * UNIT_BYTES;
 
   /**
    * A workflow that waits for room.
@@ -49,9 +56,9 @@ final class ActiveRuns {
   /** What each run is charged, oldest first. */
   private final RunList charges = new RunList();
 
-  /** The namespaces take turns. None has an empty line. */
-  private final SequencedMap<Namespace, SequencedMap<String, Waiting>> waiting =
-      new LinkedHashMap<>();
+  private final Holdings<Namespace> holdings = new Holdings<>();
+  private final Map<String, Waiting> waiting = new HashMap<>();
+  private final FairLines<String> lines = new FairLines<>(Namespace::of);
 
   ActiveRuns(MemoryBudget budget) {
     memory = budget.open(MemoryBudget.Use.ACTIVE_RUNS);
@@ -69,6 +76,7 @@ final class ActiveRuns {
     run.asActive.value = bytes;
     if (more != 0) {
       memory.add(more);
+      holdings.add(Namespace.of(run.id), more);
     }
     return more > 0;
   }
@@ -80,6 +88,7 @@ final class ActiveRuns {
   void remove(Run run) {
     if (charges.remove(run.asActive)) {
       memory.add(-run.asActive.value);
+      holdings.add(Namespace.of(run.id), -run.asActive.value);
     }
   }
 
@@ -93,7 +102,17 @@ final class ActiveRuns {
 
   /** Whether the runs that were let in have grown so much that this one must give way at once. */
   boolean mustGiveWay(Run run) {
-    return memory.isOverdrawn() && charges.size() > 2 && charges.first().run != run;
+    return memory.isOverdrawn() && charges.size() > 2 && charges.first().run != run && !isAssured(run);
+  }
+
+  private boolean isAssured(Run run) {
+    long bytes = chargeOf(run);
+    return bytes <= SMALL_RUN_BYTES
+        && holdings.isBelowItsPartWithout(bytes, Namespace.of(run.id), memory);
+  }
+
+  private long chargeOf(Run run) {
+    return contains(run) ? run.asActive.value : 0;
   }
 
   /**
@@ -101,7 +120,7 @@ final class ActiveRuns {
    * would be let in again at once.
    */
   boolean leaveNoRoomFor(Run run) {
-    return mustGiveWay(run) && memory.isOverdrawnWithout(contains(run) ? run.asActive.value : 0);
+    return mustGiveWay(run) && memory.isOverdrawnWithout(chargeOf(run));
   }
 
   /** Whether the run is one of those {@link #thatMayGiveWay}. */
@@ -115,21 +134,20 @@ final class ActiveRuns {
   }
 
   /** Whether a workflow that has no run may have one now. */
-  boolean admitsAnother() {
-    return waiting.isEmpty() && hasRoom();
+  boolean admits(String workflow) {
+    var namespace = Namespace.of(workflow);
+    return !lines.namespaces().contains(namespace) && hasRoom(namespace);
   }
 
   /** A workflow that waits already keeps its place. */
   void enqueue(Waiting workflow) {
-    waiting
-        .computeIfAbsent(Namespace.of(workflow.workflow), _ -> new LinkedHashMap<>())
-        .merge(workflow.workflow, workflow, Waiting::and);
+    waiting.merge(workflow.workflow, workflow, Waiting::and);
+    lines.add(workflow.workflow);
   }
 
   void dequeue(String workflow) {
-    var line = waiting.get(Namespace.of(workflow));
-    if (line != null && line.remove(workflow) != null && line.isEmpty()) {
-      waiting.remove(Namespace.of(workflow));
+    if (waiting.remove(workflow) != null) {
+      lines.remove(workflow);
     }
   }
 
@@ -139,18 +157,11 @@ final class ActiveRuns {
 
   /** Removes the next namespace's oldest workflow, if there is room for it. */
   @Nullable Waiting admitNext() {
-    if (!hasWaiting() || !hasRoom()) {
-      return null;
-    }
-    var line = waiting.pollFirstEntry();
-    var next = line.getValue().pollFirstEntry().getValue();
-    if (!line.getValue().isEmpty()) {
-      waiting.putLast(line.getKey(), line.getValue());
-    }
-    return next;
+    var next = lines.poll(this::hasRoom);
+    return next == null ? null : waiting.remove(next);
   }
 
-  private boolean hasRoom() {
-    return charges.size() < 2 || !memory.isSpent();
+  private boolean hasRoom(Namespace namespace) {
+    return charges.size() < 2 || !memory.isSpent() || holdings.isBelowItsPart(namespace, memory);
   }
 }

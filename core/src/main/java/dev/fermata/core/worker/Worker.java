@@ -107,7 +107,7 @@ public final class Worker {
       if (run != null) {
         forget(run);
       }
-    } else if (runs.containsKey(id) || active.admitsAnother()) {
+    } else if (runs.containsKey(id) || active.admits(id)) {
       wake(runs.computeIfAbsent(id, _ -> new Run(id, this)), wake);
     } else {
       // A start that came ahead of the log may never get its revision.

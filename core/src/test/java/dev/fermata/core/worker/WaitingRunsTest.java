@@ -22,6 +22,6 @@ class WaitingRunsTest {
     assertThat(Stream.generate(runs::admitNext).takeWhile(Objects::nonNull))
         .map(Waiting::workflow)
         .containsExactly("a", shops, "b", "c");
-    assertThat(runs.admitsAnother()).isTrue();
+    assertThat(runs.admits("d")).isTrue();
   }
 }

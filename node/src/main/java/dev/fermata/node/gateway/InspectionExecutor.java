@@ -16,17 +16,17 @@ import java.util.function.Supplier;
  * thread of their own, so that an inbox never waits for a replay.
  */
 final class InspectionExecutor {
-  private static final Executor INSPECTIONS = thread("inspection", 32);
-  private static final Executor LISTS = thread("lists", 256);
+  private static final FairThread INSPECTIONS = new FairThread("inspection", 32);
+  private static final FairThread LISTS = new FairThread("lists", 256);
 
-  private final Executor thread;
+  private final FairThread thread;
   private final Executor lane;
 
   InspectionExecutor(Executor lane) {
     this(INSPECTIONS, lane);
   }
 
-  private InspectionExecutor(Executor thread, Executor lane) {
+  private InspectionExecutor(FairThread thread, Executor lane) {
     this.thread = thread;
     this.lane = lane;
   }
@@ -35,16 +35,11 @@ final class InspectionExecutor {
     return new InspectionExecutor(LISTS, lane);
   }
 
-  private static Executor thread(String name, int maxWaiting) {
-    var factory = Thread.ofPlatform().daemon().name(name).factory();
-    return new ThreadPoolExecutor(1, 1, 1, MINUTES, new ArrayBlockingQueue<>(maxWaiting), factory);
-  }
-
   /** Runs {@code work} on the inspection thread, and then {@code answer} on the lane. */
   <T> void prepare(Exchange exchange, Supplier<T> work, Consumer<T> answer) {
     try {
       var _ =
-          CompletableFuture.supplyAsync(work, thread)
+          CompletableFuture.supplyAsync(work, thread.of(exchange.namespace()))
               .whenCompleteAsync(
                   (result, failure) -> {
                     if (failure == null) {

@@ -1,4 +1,5 @@
 package dev.fermata.verification.membership;
+import dev.fermata.core.schema.Export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,19 @@ class ListsAndPollsTest {
 
     assertThat(inbox).isInstanceOf(Outcome.Done.class);
     assertThat(flood).filteredOn(Outcome.Done.class::isInstance).hasSizeLessThan(32);
+  }
+
+  @Test
+  void anInspectionIsNotRefusedForThoseOfAnotherNamespace() {
+    var flood = new ArrayList<Outcome<?>>();
+    for (int i = 0; i < 100; i++) {
+      lane.inspector().export(Namespace.named("batch").stored("w"), flood::add);
+    }
+
+    Outcome<Export> own = fleet.await(then -> lane.inspector().export("w", then));
+
+    assertThat(((Outcome.Refused<Export>) own).why()).isEqualTo(Outcome.Why.NOT_FOUND);
+    assertThat(flood).hasSizeLessThan(10);
   }
 
   @Test

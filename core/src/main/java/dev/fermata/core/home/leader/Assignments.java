@@ -1,4 +1,6 @@
 package dev.fermata.core.home.leader;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.admission.Holdings;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
@@ -61,6 +63,7 @@ final class Assignments {
   private final MemoryBudget.Account memory;
 
   private final MemoryBudget.Account entryMemory;
+  private final Holdings<Namespace> entryHoldings = new Holdings<>();
 
   /** How many of the assignments are for a watch that has fired. */
   private int readingAgain;
@@ -86,6 +89,7 @@ final class Assignments {
   void add(String id, Assignment assignment) {
     assignments.put(id, assignment);
     entryMemory.add(ENTRY_BYTES);
+    entryHoldings.add(Namespace.of(id), ENTRY_BYTES);
     count(assignment.type, 1);
   }
 
@@ -94,6 +98,7 @@ final class Assignments {
     if (assignment != null) {
       charge(assignment, 0);
       entryMemory.add(-ENTRY_BYTES);
+    entryHoldings.add(Namespace.of(id), -ENTRY_BYTES);
       count(assignment.type, -1);
       readingAgain -= assignment.readAgain ? 1 : 0;
     }
@@ -123,6 +128,11 @@ final class Assignments {
     return entryMemory.isEmpty()
         || !entryMemory.isOverdrawn()
         || 4 * own < assignments.size() - own;
+  }
+
+  /** Whether others hold so much more that this namespace gets room even if there is none. */
+  boolean isBelowItsPart(Namespace namespace) {
+    return entryHoldings.isBelowItsPart(namespace, entryMemory);
   }
 
   /** Each home may run one large workflow, whatever the others hold. */

@@ -1,4 +1,6 @@
 package dev.fermata.core.home.leader;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.admission.MemoryBudget;
 import java.util.Collections;
@@ -43,7 +45,7 @@ final class DeferredWorkflows {
   private final MemoryBudget.Account memory;
   private final ObjIntConsumer<String> countType;
   private final Map<String, Entry> entries = new HashMap<>();
-  private final Map<Integer, SequencedSet<String>> queues = new TreeMap<>();
+  private final Map<Integer, FairLines<String>> queues = new TreeMap<>();
 
   DeferredWorkflows(MemoryBudget budget, ObjIntConsumer<String> countType) {
     this.countType = countType;
@@ -63,7 +65,7 @@ final class DeferredWorkflows {
     if (replaced != null) {
       countType.accept(replaced.type, -1);
     } else {
-      queues.computeIfAbsent(entry.queue, _ -> new LinkedHashSet<>()).add(id);
+      queues.computeIfAbsent(entry.queue, _ -> new FairLines<>(Namespace::of)).add(id);
       memory.add(ENTRY_BYTES);
     }
   }
@@ -74,8 +76,8 @@ final class DeferredWorkflows {
    */
   Entry displace(Entry entry) {
     add(entry);
-    var longest = Collections.max(queues.values(), Comparator.comparingInt(SequencedSet::size));
-    var loser = Objects.requireNonNull(entries.get(longest.getLast()));
+    var longest = Collections.max(queues.values(), Comparator.comparingInt(FairLines::size));
+    var loser = Objects.requireNonNull(entries.get(longest.newestOfLongestLine()));
     remove(loser.workflow);
     return loser;
   }
@@ -126,7 +128,7 @@ final class DeferredWorkflows {
           for (int left = Math.min(waiting.size(), MAX_RELEASED);
               left > 0 && bytes < MAX_RELEASED_BYTES && hasRoom.test(queue);
               left--) {
-            var entry = Objects.requireNonNull(entries.get(waiting.getFirst()));
+            var entry = Objects.requireNonNull(entries.get(waiting.poll()));
             remove(entry.workflow);
             bytes += entry.bytes;
             wake.accept(entry);

@@ -1,4 +1,6 @@
 package dev.fermata.core.home.leader;
+import java.util.Set;
+import dev.fermata.core.tuple.Namespace;
 
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
@@ -26,6 +28,9 @@ final class WatchStream {
     /** These watches have fired. No more are fetched until {@code next} is run. */
     void fired(int shard, List<Watch> watches, Runnable next);
 
+    /** The namespaces whose fired watches the shard is to keep for now. */
+    Set<Namespace> withoutRoom();
+
     /** The shard's leader no longer has the watches that were sent. */
     void lost(int shard);
 
@@ -46,6 +51,10 @@ final class WatchStream {
 
   private @Nullable PendingRequest sending;
   private @Nullable PendingRequest polling;
+
+  /** The namespaces that the open poll leaves out. */
+  private List<Namespace> leftOut = List.of();
+
   private long unsentBytes;
   private long token;
   private long batches;
@@ -68,6 +77,13 @@ final class WatchStream {
   /** How many watches are unsent. Large ones count as several, so that this bounds their bytes. */
   int backlog() {
     return Math.clamp(unsentBytes / (MAX_BATCH_BYTES / BATCH), unsent.size(), Integer.MAX_VALUE);
+  }
+
+  void pollAgainIfThereIsRoom() {
+    if (polling != null && !listener.withoutRoom().containsAll(leftOut)) {
+      polling.cancel();
+      poll();
+    }
   }
 
   void close() {
@@ -115,6 +131,8 @@ final class WatchStream {
       return;
     }
     var poll = AwaitFired.newBuilder().setHome(identity.getHome()).setToken(token);
+    leftOut = List.copyOf(listener.withoutRoom());
+    leftOut.forEach(namespace -> poll.addWithoutRoom(namespace.stored("")));
     var request = SpaceRequest.newBuilder().setAwaitFired(poll.setReceived(received));
     polling =
         router.askSpace(

@@ -1,4 +1,7 @@
 package dev.fermata.core.home.leader;
+import java.util.function.Predicate;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.state.WorkflowState;
@@ -50,7 +53,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   private final Loop loop;
   private final Slices slices;
   private final Consumer<WorkflowState> readAgain;
-  private final BooleanSupplier isFull;
+  private final Predicate<Namespace> isFull;
   private final Map<Integer, WatchStream> streams = new TreeMap<>();
 
   /** The waits whose other claims are not watched yet, by workflow and oldest first. */
@@ -72,8 +75,8 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   /** For each shard that has no room for all watches. */
   private final Map<Integer, UrgentWatches> overflowed = new TreeMap<>();
 
-  /** The batches of fired watches that wait until more workflows can be woken. */
-  private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
+  /** The fired watches that wait until more workflows of their namespaces can be woken. */
+  private final FairLines<Watch> awaitingRoom = new FairLines<>(it -> Namespace.of(it.getWorkflow()));
 
   private int knownShards;
 
@@ -85,10 +88,10 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       Loop loop,
       Slices slices,
       Consumer<WorkflowState> readAgain) {
-    this(home, term, workflows, router, loop, slices, readAgain, () -> false);
+    this(home, term, workflows, router, loop, slices, readAgain, _ -> false);
   }
 
-  /** No more fired watches are fetched while {@code isFull} says that no workflow can be woken. */
+  /** No more of a namespace's fired watches are fetched while {@code isFull} keeps some waiting. */
   Watches(
       int home,
       long term,
@@ -97,7 +100,7 @@ final class Watches implements LeaderTask, WatchStream.Listener {
       Loop loop,
       Slices slices,
       Consumer<WorkflowState> readAgain,
-      BooleanSupplier isFull) {
+      Predicate<Namespace> isFull) {
     this.identity = Subscribe.newBuilder().setHome(home).setTerm(term);
     this.workflows = workflows;
     this.router = router;
@@ -145,9 +148,8 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   @Override
   public void tick() {
-    while (!awaitingRoom.isEmpty() && !isFull.getAsBoolean()) {
-      awaitingRoom.remove().run();
-    }
+    wakeThoseWithRoom();
+    streams.values().forEach(WatchStream::pollAgainIfThereIsRoom);
     long due = loop.millis() - loop.timings().workflow().watchClaimsAfterMillis;
     while (!recent.isEmpty() && recent.firstEntry().getValue().since <= due) {
       watchesOf(recent.pollFirstEntry().getValue().it, true).forEach(this::send);
@@ -176,32 +178,33 @@ final class Watches implements LeaderTask, WatchStream.Listener {
         overflowed
             .computeIfAbsent(shard, _ -> newUrgentWatches(shard, () -> ""))
             .sendAgain(watch.getChannelHash());
+      } else {
+        awaitingRoom.add(watch);
       }
     }
-    wakeFrom(0, watches, next);
+    wakeThoseWithRoom();
+    if (watches.size() < WatchStream.BATCH) {
+      next.run();
+    } else {
+      slices.next(next);
+    }
   }
 
-  /** Those for which there is no room wait here in their order, so that each gets its turn. */
-  private void wakeFrom(int first, List<Watch> watches, Runnable next) {
-    for (int i = first; i < watches.size(); i++) {
-      if (isFull.getAsBoolean()) {
-        int rest = i;
-        awaitingRoom.add(() -> wakeFrom(rest, watches, next));
-        return;
-      }
-      var watch = watches.get(i);
-      var workflow = watch.hasChannelHash() ? null : workflows.find(watch.getWorkflow());
+  @Override
+  public Set<Namespace> withoutRoom() {
+    return awaitingRoom.namespaces();
+  }
+
+  private void wakeThoseWithRoom() {
+    var hasRoom = isFull.negate();
+    for (var watch = awaitingRoom.poll(hasRoom); watch != null; watch = awaitingRoom.poll(hasRoom)) {
+      var workflow = workflows.find(watch.getWorkflow());
       // A later revision has a watch of its own.
       if (workflow != null
           && workflow.blocked() != null
           && workflow.revision() == watch.getRevision()) {
         readAgain.accept(workflow);
       }
-    }
-    if (watches.size() < WatchStream.BATCH) {
-      next.run();
-    } else {
-      slices.next(next);
     }
   }
 

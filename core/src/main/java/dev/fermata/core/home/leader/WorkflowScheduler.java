@@ -1,4 +1,5 @@
 package dev.fermata.core.home.leader;
+import dev.fermata.core.tuple.Namespace;
 
 import static dev.fermata.core.home.leader.DeferredWorkflows.GATHERING;
 import static dev.fermata.core.home.leader.DeferredWorkflows.TO_RUN;
@@ -221,9 +222,9 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   /** Whether there is no room to assign one more workflow. If so, stuck ones soon give way. */
-  boolean mustWatchesWait() {
+  boolean mustWatchesWait(Namespace namespace) {
     watchesWait = !assignments.hasRoom(true);
-    return watchesWait;
+    return watchesWait && !assignments.isBelowItsPart(namespace);
   }
 
   @Override
@@ -233,7 +234,7 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    if (!assignments.hasRoom(readAgain) && !hasEntry(workflow.id())) {
+    if (!assignments.hasRoom(readAgain) && !hasEntry(workflow.id()) && !assignments.isBelowItsPart(Namespace.of(workflow.id()))) {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);

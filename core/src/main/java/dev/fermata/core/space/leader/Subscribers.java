@@ -1,4 +1,7 @@
 package dev.fermata.core.space.leader;
+import java.util.List;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -62,7 +65,7 @@ public final class Subscribers {
     if (subscriber == null || !subscriber.renews(poll.getToken())) {
       reply.accept(UNKNOWN);
     } else {
-      subscriber.poll(poll.getReceived(), reply);
+      subscriber.poll(poll, reply);
     }
   }
 
@@ -81,7 +84,11 @@ public final class Subscribers {
     overflowed.forEach(subscriber -> subscriber.noteChange(channelHash));
   }
 
-  private record HeldPoll(Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
+  private static Namespace namespaceOf(Watch fired) {
+    return fired.hasChannelHash() ? Namespace.INTERNAL : Namespace.of(fired.getWorkflow());
+  }
+
+  private record HeldPoll(List<String> withoutRoom, Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
 
   /**
    * One home's subscription. The watches of its previous subscription stay until the next lease
@@ -111,7 +118,11 @@ public final class Subscribers {
     /** By workflow, in the order of their registration. */
     final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
 
-    final Deque<Watch> fired = new ArrayDeque<>();
+    final FairLines<Watch> fired = new FairLines<>(Subscribers::namespaceOf);
+
+    /** The fired watches that were sent, and that the home has not acknowledged. */
+    final Deque<Watch> sent = new ArrayDeque<>();
+
     final Set<Integer> untoldChanges = new LinkedHashSet<>();
     UnwatchedChannels unwatched = new UnwatchedChannels(0);
     @Nullable HeldPoll held;
@@ -158,18 +169,19 @@ public final class Subscribers {
       return valid;
     }
 
-    void poll(long received, Consumer<SubscriptionState> reply) {
+    void poll(AwaitFired poll, Consumer<SubscriptionState> reply) {
+      long received = poll.getReceived();
       if (received < acknowledged) {
         reply.accept(state().build()); // A late copy of a poll that has been answered.
         return;
       }
-      for (; acknowledged < received && !fired.isEmpty(); acknowledged++) {
-        fired.remove();
+      for (; acknowledged < received && !sent.isEmpty(); acknowledged++) {
+        sent.remove();
       }
       answerPoll(state());
       held =
           new HeldPoll(
-              reply, deadlines.after(loop.timings().shard().subscriptionPollMillis, this::timeOut));
+              poll.getWithoutRoomList(), reply, deadlines.after(loop.timings().shard().subscriptionPollMillis, this::timeOut));
       answerPollIfFired();
     }
 
@@ -217,7 +229,7 @@ public final class Subscribers {
     /** Changes are gathered, or a busy channel would cost every home a round trip a commit. */
     void noteChange(int channelHash) {
       if (unwatched.mayHave(channelHash)
-          && fired.size() + untoldChanges.size() < MAX_QUEUED_CHANGES
+          && fired.size() + sent.size() + untoldChanges.size() < MAX_QUEUED_CHANGES
           && untoldChanges.add(channelHash)
           && untoldChanges.size() == 1) {
         deadlines.after(ShardTimings.GATHER_UNWATCHED_MILLIS, this::tellChanges);
@@ -230,20 +242,30 @@ public final class Subscribers {
     }
 
     private void queue(Watch watch) {
-      if (fired.isEmpty()) {
+      if (fired.add(watch)) {
         loop.soon(this::answerPollIfFired);
       }
-      fired.add(watch);
     }
 
     private void answerPollIfFired() {
-      if (held != null && !fired.isEmpty()) {
-        answerPoll(state().addAllFired(fired.stream().limit(Watchers.SLICE).toList()));
+      var poll = held;
+      if (poll == null) {
+        return;
+      }
+      while (sent.size() < Watchers.SLICE) {
+        var next = fired.poll(namespace -> !poll.withoutRoom.contains(namespace.stored("")));
+        if (next == null) {
+          break;
+        }
+        sent.add(next);
+      }
+      if (!sent.isEmpty()) {
+        answerPoll(state().addAllFired(sent));
       }
     }
 
     private void timeOut() {
-      boolean empty = entries.isEmpty() && fired.isEmpty() && !overflowed.contains(this);
+      boolean empty = entries.isEmpty() && fired.isEmpty() && sent.isEmpty() && !overflowed.contains(this);
       answerPoll(state().setEmptyAfter(empty ? batches : 0));
     }
 

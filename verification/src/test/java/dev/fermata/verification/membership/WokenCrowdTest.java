@@ -1,0 +1,92 @@
+package dev.fermata.verification.membership;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.program.ServiceSettings;
+import java.util.Set;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Workflow;
+import dev.fermata.core.admission.MemoryBudget.Use;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.lane.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One namespace's workflows all wake at once, and there is memory for only a few. */
+class WokenCrowdTest {
+  public static final class Waiting {
+    public record Sign() {}
+
+    @Workflow
+    public static Sign await(Flow flow, Sign input) {
+      return flow.read(Channels.named("signs", Sign.class).at("k"));
+    }
+  }
+
+  private static final int CROWD = 700;
+  private static final Namespace BATCH = Namespace.named("batch");
+  private static final Namespace SHOP = Namespace.named("shop");
+  private static final ByteString SIGN =
+      ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"signs\",\"key\":\"k\",\"tuple\":{}}]}");
+
+  private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
+  private final Lane lane = fleet.node("n1").lane(0);
+  private final List<Namespace> committed = new ArrayList<>();
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACTIVE_RUNS", "ASSIGNED_WORKFLOWS"})
+  void aWorkflowOfAnotherNamespacePassesThem(Use scarce) {
+    park(BATCH, CROWD);
+    park(SHOP, 1);
+    for (var node : List.of("n1", "n2", "n3")) {
+      fleet.node(node).lane(0).scheduler().memory().open(scarce).add(1L << 40);
+    }
+    fleet.scheduler.runFor(1_000);
+
+    wake(BATCH);
+    wake(SHOP);
+    fleet.awaitThat("all have committed", () -> committed.size() == CROWD + 1);
+
+    assertThat(committed.indexOf(SHOP)).isLessThan(CROWD / 10);
+  }
+
+  private void park(Namespace namespace, int workflows) {
+    var jar = Program.pack(List.of(Waiting.class));
+    this.<Admin.Deployed>done(then -> fleet.admin("n1").deploy(namespace, jar, ServiceSettings.of(Map.of()), Set.of(), Stamps.NONE, then));
+    for (int i = 0; i < workflows; i++) {
+      var id = namespace.stored("w" + i);
+      var input = ByteString.copyFromUtf8("{}");
+      this.<Status>done(then -> lane.clientService().start(id, namespace.stored("await"), input, "", then));
+      follow(id);
+    }
+  }
+
+  private void follow(String id) {
+    lane.clientService().status(id, 60_000, outcome -> {
+      if (outcome instanceof Outcome.Done<Status>(var status) && status.getEnding().getCommitted()) {
+        committed.add(Namespace.of(id));
+      } else {
+        follow(id);
+      }
+    });
+  }
+
+  private void wake(Namespace namespace) {
+    this.<Status>done(then -> lane.clientService().transact(namespace.stored("sign"), SIGN, then));
+  }
+
+  private <T> void done(Consumer<Consumer<Outcome<T>>> request) {
+    assertThat(fleet.await(request)).isInstanceOf(Outcome.Done.class);
+  }
+}
