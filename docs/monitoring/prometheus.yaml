@@ -5,7 +5,7 @@ scrape_configs:
   - job_name: fermata
     scheme: https
     tls_config: { ca_file: secrets/authority.pem }
-    # fermata token --dir secrets --role read --holder prometheus > read.token
-    authorization: { credentials_file: read.token }
+    # fermata token --dir secrets --role monitor --holder prometheus > monitor.token
+    authorization: { credentials_file: monitor.token }
     static_configs:
       - targets: ["10.0.0.1:7100", "10.0.0.2:7100", "10.0.0.3:7100"]

@@ -64,11 +64,11 @@ final class Connection {
   }
 
   boolean isTrusted() {
-    return !server.strangers.contains(channel);
+    return server.isTrusted(channel);
   }
 
-  void trust() {
-    server.strangers.remove(channel);
+  boolean trust(Object caller) {
+    return server.trust(channel, caller);
   }
 
   /** Counts bytes of a response until their write has succeeded or failed. */

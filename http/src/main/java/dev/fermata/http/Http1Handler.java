@@ -325,8 +325,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void trust() {
-      connection.trust();
+    public boolean trust(Object caller) {
+      return connection.trust(caller);
     }
 
     @Override

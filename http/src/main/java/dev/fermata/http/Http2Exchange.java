@@ -136,8 +136,8 @@ final class Http2Exchange implements Request {
   }
 
   @Override
-  public void trust() {
-    connection.trust();
+  public boolean trust(Object caller) {
+    return connection.trust(caller);
   }
 
   @Override

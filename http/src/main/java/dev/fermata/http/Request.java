@@ -60,8 +60,13 @@ public interface Request {
     return null;
   }
 
-  /** Records that the caller has shown credentials, so its connection is no stranger's. */
-  default void trust() {}
+  /**
+   * Records who the caller is, so its connection is no stranger's. Returns false if the server is
+   * full, and that caller has its part of the connections already.
+   */
+  default boolean trust(Object caller) {
+    return true;
+  }
 
   /**
    * Whether a response of about this size would be sent now. If not, {@link #respond} would call

@@ -28,7 +28,7 @@ public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final int IDLE_SECONDS = 600;
 
-  /** How many new connections may wait for a full server, to take the place of strangers. */
+  /** How many new connections may wait for a full server, to take the places of others. */
   private static final int SPARE_SOCKETS = 16;
 
   /** The name of the handler that stays last in the pipeline, whatever the protocol. */
@@ -81,18 +81,23 @@ public final class Server {
     PROTOCOL,
     SLOW_REQUEST,
     UNREAD_RESPONSES,
-    TOO_MANY_STRANGERS
+    TOO_MANY_STRANGERS,
+    TOO_MANY_CONNECTIONS
   }
 
   final ConnectionLoop loop;
   final Request.Handler handler;
   final Limits limits;
   final Deadlines deadlines;
-  final Strangers strangers;
   final LargeResponses largeResponses;
 
   private final @Nullable Supplier<SslHandler> tls;
   private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Strangers strangers;
+  private final Callers callers = new Callers();
+
+  /** Those that came to a full server. Each may stay until it has shown whose it is. */
+  private final Strangers applicants = new Strangers(SPARE_SOCKETS / 2);
 
   /** The open sockets, with those that this thread has not seen yet. */
   private final AtomicInteger sockets = new AtomicInteger();
@@ -136,8 +141,8 @@ public final class Server {
       return;
     }
     var _ = channel.closeFuture().addListener(_ -> sockets.decrementAndGet());
-    if (!sendsAtOnce(channel)
-        || (connections.size() >= limits.maxSockets() && !strangers.closeOne())) {
+    boolean applies = isFull() && !strangers.closeOne();
+    if (!sendsAtOnce(channel) || (applies && callers.isEmpty())) {
       var _ = channel.close();
       return;
     }
@@ -145,10 +150,32 @@ public final class Server {
       pipeline.addFirst(tls.get());
     }
     pipeline.addFirst(new IdleStateHandler(0, 0, IDLE_SECONDS));
-    if (limits.maxStrangers() > 0 && strangers.add(channel)) {
+    if (applies ? applicants.add(channel) : limits.maxStrangers() > 0 && strangers.add(channel)) {
       handler.gaveUp(Abuse.TOO_MANY_STRANGERS);
     }
     serve(channel, next -> pipeline.addBefore(LAST, null, next));
+  }
+
+  private boolean isFull() {
+    return connections.size() - applicants.size() >= limits.maxSockets();
+  }
+
+  boolean isTrusted(Channel channel) {
+    return !strangers.contains(channel) && !applicants.contains(channel);
+  }
+
+  /** See {@link Request#trust}. */
+  boolean trust(Channel channel, Object caller) {
+    if (applicants.contains(channel) && isFull()) {
+      handler.gaveUp(Abuse.TOO_MANY_CONNECTIONS);
+      if (!callers.makeRoomFor(caller)) {
+        return false;
+      }
+    }
+    applicants.remove(channel);
+    strangers.remove(channel);
+    callers.add(caller, channel);
+    return true;
   }
 
   /** Serves a connection in whichever version of HTTP the client begins with. */

@@ -87,6 +87,10 @@ public final class Strangers {
     }
   }
 
+  int size() {
+    return sourceOf.size();
+  }
+
   boolean contains(Channel channel) {
     return sourceOf.containsKey(channel);
   }

@@ -76,8 +76,9 @@ class HostileClientTest implements Request.Handler {
   /** Holds "/" for ever. */
   @Override
   public Request.Body begin(Request request) {
-    if (request.target().equals("/trusted")) {
-      request.trust();
+    if (request.target().startsWith("/trusted") && !request.trust(request.target())) {
+      refuse(request, 429);
+      return Request.Body.IGNORED;
     }
     return new Request.Body() {
       @Override
@@ -373,6 +374,26 @@ class HostileClientTest implements Request.Handler {
     assertThat(trusted.getInputStream().readAllBytes())
         .asString(ISO_8859_1)
         .contains("HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 64})
+  void oneCallerCannotKeepAllConnectionsFromAnother(int maxStrangers) throws IOException {
+    serve(Server.Limits.of(10, 32 << 20, maxStrangers));
+
+    assertThat(connectionsGrantedTo("batch", 30)).isEqualTo(10);
+    assertThat(connectionsGrantedTo("shop", 30)).isEqualTo(5);
+    assertThat(connectionsGrantedTo("batch", 30)).isZero();
+  }
+
+  private int connectionsGrantedTo(String caller, int wanted) throws IOException {
+    int granted = 0;
+    for (int i = 0; i < wanted; i++) {
+      var status = statusLineOn(send("GET /trusted/" + caller + " HTTP/1.1\r\n\r\n"));
+      assertThat(status).isIn("HTTP/1.1 200", "HTTP/1.1 429");
+      granted += status.endsWith("200") ? 1 : 0;
+    }
+    return granted;
   }
 
   private static String statusLineOn(Socket socket) throws IOException {

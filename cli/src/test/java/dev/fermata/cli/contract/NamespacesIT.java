@@ -121,6 +121,8 @@ class NamespacesIT {
     for (var route : List.of("GET /v1/cluster", "GET /v1/activity", "GET /metrics")) {
       teams.getLast().ask(200, route, "");
     }
+    assertThat(teams.getLast().ask(200, "GET /metrics", "")).doesNotContain("buy/", "buying/");
+    assertThat(send(request(oldToken(Role.MONITOR), "/metrics")).body()).contains("buying/deal");
     var log = await(() -> read(Path.of(cluster.members().getFirst().log())), "buying/po");
     assertThat(log).doesNotContainPattern(PREFIX);
     assertThat(audited("teams", "\"holder\":\"buying\"", "DELETE", "/v1/workflows/doomed"))

@@ -1,4 +1,5 @@
 package dev.fermata.cli.contract;
+import java.nio.file.StandardCopyOption;
 
 import static dev.fermata.cli.contract.Cli.fermata;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -79,6 +80,21 @@ class OpenNodeIT {
     var record = Http.parse(Files.readAllLines(log).getLast());
     assertThat(record.path("path").asText()).isEqualTo("/v1/admin/read-only");
     assertThat(record.path("query").asText()).endsWith("&last=seen");
+  }
+
+  @Test
+  void anActionWhoseRecordCannotBeWrittenDoesNotHappen() throws IOException {
+    var log = Path.of(cluster.members().getFirst().data(), "audit", "actions.jsonl");
+    var broken = Files.createSymbolicLink(log.resolveSibling("broken"), log.getParent());
+    Files.move(broken, log, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      assertThat(statusOf("PUT /v1/admin/read-only", "Host: localhost")).isEqualTo(503);
+    } finally {
+      Files.move(Files.createFile(broken), log, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    var put = new Transaction().put("notes", "unaudited", Map.of(), 1);
+    assertThat(client.transact("still-writable", put).committed()).isTrue();
   }
 
   @Test

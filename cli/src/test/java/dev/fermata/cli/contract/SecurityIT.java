@@ -81,7 +81,7 @@ class SecurityIT {
     "GET,    /,                     ANYONE",
     "POST,   /v1/replies/x,         ANYONE",
     "GET,    /v1/cluster,           READ",
-    "GET,    /metrics,              READ",
+    "GET,    /metrics,              MONITOR",
     "POST,   /v1/reads,             READ",
     "GET,    /v1/workflows,         READ",
     "GET,    /v1/workflows/x,       READ",

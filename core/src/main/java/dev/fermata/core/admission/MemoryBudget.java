@@ -52,7 +52,7 @@ public final class MemoryBudget {
     UNLOGGED_ANSWERS(3, 3),
 
     /** Clients' requests, from when they are whole until they are answered. */
-    OPEN_REQUESTS(7, 7),
+    OPEN_REQUESTS(6, 7),
     /** Those of them that wait at the door. They are charged twice, so add nothing to the sum. */
     WAITING_STARTS(4, 0),
 

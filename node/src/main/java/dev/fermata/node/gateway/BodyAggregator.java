@@ -1,4 +1,5 @@
 package dev.fermata.node.gateway;
+import dev.fermata.core.admission.Holdings;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -27,9 +28,11 @@ final class BodyAggregator {
 
   private final long maxGatheredBytes;
   private final MemoryBudget.Account openRequests;
+  private final Holdings<Principal> senders;
   private long gatheredBytes;
 
-  BodyAggregator(long maxGatheredBytes, MemoryBudget.Account openRequests) {
+  BodyAggregator(long maxGatheredBytes, MemoryBudget.Account openRequests, Holdings<Principal> senders) {
+    this.senders = senders;
     this.maxGatheredBytes = maxGatheredBytes;
     this.openRequests = openRequests;
   }
@@ -105,14 +108,19 @@ final class BodyAggregator {
         long cost = (long) REQUEST_OVERHEAD_BYTES + request.target().length() + whole.size();
         dropWhatHasNoRoom();
         // Any room will do, so that no request is too large to be served ever.
-        if (openRequests.isSpent()) {
+        if (openRequests.isSpent() && !senders.isBelowItsPart(exchange.principal(), openRequests)) {
           exchange.refuse(new Problem(429, "This node holds too many open requests."));
           return;
         }
-        openRequests.add(cost);
-        exchange.onResponse(_ -> openRequests.add(-cost));
+        charge(cost);
+        exchange.onResponse(_ -> charge(-cost));
       }
       exchange.handle(whole, route.handler());
+    }
+
+    private void charge(long cost) {
+      openRequests.add(cost);
+      senders.add(exchange.principal(), cost);
     }
 
     @Override

@@ -40,13 +40,23 @@ final class Exchange {
   private Principal principal = Principal.STRANGER;
   private @Nullable Tenant tenant;
   private Consumer<Problem> forbidden = _ -> {};
+  private Consumer<Runnable> gate = Runnable::run;
 
   Exchange(Request request, IntConsumer answered) {
     this.request = request;
     this.answered = answered;
   }
 
+  /** Lets the gate say when the route's handler runs, which then sees no headers. */
+  void handleThrough(Consumer<Runnable> newGate) {
+    gate = newGate;
+  }
+
   void handle(ByteString body, Consumer<Exchange> handler) {
+    gate.accept(() -> handleNow(body, handler));
+  }
+
+  private void handleNow(ByteString body, Consumer<Exchange> handler) {
     this.body = body;
     try {
       handler.accept(this);

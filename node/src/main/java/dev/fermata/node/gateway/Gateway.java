@@ -54,7 +54,7 @@ public final class Gateway implements Request.Handler {
     this.loop = loop;
     this.accessMode = accessMode;
     authorizer = new RequestAuthorizer(accessMode);
-    audit = new RequestAudit(auditLogs, accessMode);
+    audit = new RequestAudit(auditLogs, accessMode, loop);
     backend = new Tenant.Backend(clientService, admin, inspector, migrator, triggers);
     this.meters = meters;
     this.memory = memory;
@@ -120,7 +120,7 @@ public final class Gateway implements Request.Handler {
         request,
         status -> {
           if (route.isReply() && status == 200) {
-            request.trust(); // A reply token is a credential too.
+            var _ = request.trust(Principal.STRANGER); // A reply token is a credential too.
           }
           meters.answered(route, status, System.nanoTime() - since);
         });
@@ -142,7 +142,10 @@ public final class Gateway implements Request.Handler {
     if (route.role() == Role.ANYONE) {
       return bodiesOfStrangers.gather(request, route, exchange);
     }
-    request.trust();
+    if (!request.trust(principal)) {
+      exchange.refuse(new Problem(429, "This node has no room for more of your connections."));
+      return Request.Body.IGNORED;
+    }
     exchange.authorized(
         principal,
         route.scope() == Scope.NAMESPACE ? new Tenant(principal, backend) : null,

@@ -1,7 +1,7 @@
 package dev.fermata.node.gateway;
 
 import static dev.fermata.node.gateway.Scope.CLUSTER;
-import static dev.fermata.node.security.Role.READ;
+import static dev.fermata.node.security.Role.MONITOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -108,12 +108,12 @@ public final class Meters {
   Route route(LaneLoop loop) {
     return new Route(
         CLUSTER,
-        READ,
+        MONITOR,
         HttpMethod.GET,
         "/metrics",
         exchange ->
             loop.offload(
-                registry::scrape,
+                exchange.principal().seesAllMetrics() ? registry::scrape : () -> ForeignNames.hiddenIn(registry.scrape()),
                 text -> exchange.answer(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
   }
 }

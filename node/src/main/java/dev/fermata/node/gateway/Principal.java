@@ -19,6 +19,10 @@ record Principal(@Nullable String holder, Role role, Namespace namespace, boolea
   /** Anyone who can connect to a node without security. */
   static final Principal OF_AN_OPEN_NODE = new Principal(null, Role.ADMIN, Namespace.DEFAULT, true);
 
+  boolean seesAllMetrics() {
+    return rulesCluster || role == Role.MONITOR;
+  }
+
   /** Applies the header {@code Fermata-Namespace}. */
   Authorization choosing(@Nullable String name) {
     if (name == null) {

@@ -1,4 +1,7 @@
 package dev.fermata.node.gateway;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,17 +22,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestAudit {
   private static final int MAX_RESULT_BYTES = 2_000;
+  private static final int SYNC_SECONDS = 5;
 
   /** What a namespace's response says of the action. Any other field may hold a team's data. */
   private static final Set<String> RECORDED_FIELDS =
       Set.of("id", "name", "state", "program", "hash", "types", "results", "outcome", "repeat");
 
+  private static final Problem UNRECORDED =
+      new Problem(503, "This node cannot write its audit log, so it did nothing. Ask another node.");
+
   private static final AtomicLong REQUESTS = new AtomicLong();
 
   private final AuditLogs logs;
   private final AccessMode accessMode;
+  private final Executor lane;
 
-  RequestAudit(AuditLogs logs, AccessMode accessMode) {
+  RequestAudit(AuditLogs logs, AccessMode accessMode, Executor lane) {
+    this.lane = lane;
     this.logs = logs;
     this.accessMode = accessMode;
   }
@@ -63,7 +72,7 @@ final class RequestAudit {
   }
 
   /**
-   * Records the request now, since it may take effect without an answer, and then its answer. The
+   * Records the request before it may take effect, and then its answer. The
    * target is never cut, or padding could hide its end. HTTP limits it to 16 KiB.
    */
   void admitted(Request request, Route route, Exchange exchange) {
@@ -75,7 +84,8 @@ final class RequestAudit {
     var log = logOf(exchange.principal());
     var facts =
         describe(request, exchange.principal(), path).put("request", REQUESTS.incrementAndGet());
-    log.add(AuditLog.newRecord("requested").setAll(facts));
+    var synced = log.sync(AuditLog.newRecord("requested").setAll(facts));
+    exchange.handleThrough(action -> actOnceSynced(synced, exchange, action));
     exchange.onResponse(
         response -> {
           ObjectNode record = AuditLog.newRecord("answered").setAll(facts);
@@ -86,6 +96,11 @@ final class RequestAudit {
           }
           log.add(record);
         });
+  }
+
+  private void actOnceSynced(CompletableFuture<Boolean> synced, Exchange exchange, Runnable action) {
+    var _ = synced.completeOnTimeout(false, SYNC_SECONDS, TimeUnit.SECONDS).thenAccept(
+        isOnDisk -> lane.execute(isOnDisk ? action : () -> exchange.refuse(UNRECORDED)));
   }
 
   /** A client's route answers with a workflow's own data, which no record may hold. */

@@ -1,4 +1,5 @@
 package dev.fermata.node.gateway;
+import dev.fermata.core.admission.Holdings;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.MemoryBudget.Use;
@@ -9,23 +10,34 @@ import dev.fermata.node.transport.Descriptors;
  * without which honest clients could not be served. With 400 MiB of heap for each lane, all floors
  * lie within their shares.
  */
-public record RequestMemory(MemoryBudget budget, int lanes) {
+public final class RequestMemory {
   /** What one connection with TLS can hold in buffers and tables, apart from its requests. */
   static final int CONNECTION_BYTES = 128 << 10;
 
+  private final MemoryBudget budget;
+  private final int lanes;
+
+  /** For the whole node, since one client's requests may all be on one lane. */
+  private final Holdings<Principal> senders = new Holdings<>();
+
+  public RequestMemory(MemoryBudget budget, int lanes) {
+    this.budget = budget;
+    this.lanes = lanes;
+  }
+
   BodyAggregator bodies() {
-    return new BodyAggregator(bodyBytes(Use.UNFINISHED_BODIES), budget.open(Use.OPEN_REQUESTS));
+    return new BodyAggregator(bodyBytes(Use.UNFINISHED_BODIES), budget.open(Use.OPEN_REQUESTS), senders);
   }
 
   BodyAggregator bodiesOfStrangers() {
     return new BodyAggregator(
-        bodyBytes(Use.UNFINISHED_BODIES_OF_STRANGERS), budget.open(Use.OPEN_REQUESTS_OF_STRANGERS));
+        bodyBytes(Use.UNFINISHED_BODIES_OF_STRANGERS), budget.open(Use.OPEN_REQUESTS_OF_STRANGERS), new Holdings<>());
   }
 
   /** An administrator's JAR or piece of a backup may be larger than all of a lane's part. */
   BodyAggregator largeBodies(int maxBodyBytes) {
     return new BodyAggregator(
-        Math.max(maxBodyBytes, bodyBytes(Use.UNFINISHED_BODIES)), budget.open(Use.OPEN_REQUESTS));
+        Math.max(maxBodyBytes, bodyBytes(Use.UNFINISHED_BODIES)), budget.open(Use.OPEN_REQUESTS), senders);
   }
 
   long bodyBytes(Use use) {

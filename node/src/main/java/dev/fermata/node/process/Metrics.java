@@ -347,7 +347,7 @@ final class Metrics implements Monitor {
             || (malformedChannels.size() < MAX_CHANNEL_TAGS && malformedChannels.add(channel));
     Counter.builder("fermata.tuples.malformed")
         .description("Times that a workflow passed over a tuple which does not fit its record")
-        .tag("channel", named ? channel : OTHER_CHANNELS)
+        .tag("channel", named ? Namespace.DEFAULT.label(channel) : OTHER_CHANNELS)
         .register(registry)
         .increment((double) tuples);
   }

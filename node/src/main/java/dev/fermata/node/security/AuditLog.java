@@ -1,4 +1,7 @@
 package dev.fermata.node.security;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -29,12 +32,15 @@ public final class AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final int OLD_FILES = 7;
 
-  /** Records are written in batches, so that a flood costs the disk a few syncs a second. */
+  /** Records that nobody waits for are batched, so that a flood costs a few syncs a second. */
   private static final long BATCH_MILLIS = 100;
+
+  private record Entry(ObjectNode record, CompletableFuture<Boolean> synced) {}
 
   private final Path file;
   private final long maxFileBytes;
-  private final BlockingQueue<ObjectNode> queue;
+  private final BlockingQueue<Entry> queue;
+  private final Semaphore awaited = new Semaphore(0);
   private final AtomicLong dropped = new AtomicLong();
   private boolean failing;
 
@@ -62,13 +68,27 @@ public final class AuditLog {
   }
 
   public void add(ObjectNode record) {
-    if (queue.offer(record)) {
+    var _ = enqueue(record);
+  }
+
+  /** Writes the record at once. The future says whether it is on the disk. */
+  public CompletableFuture<Boolean> sync(ObjectNode record) {
+    var synced = enqueue(record);
+    awaited.release();
+    return synced;
+  }
+
+  private CompletableFuture<Boolean> enqueue(ObjectNode record) {
+    var entry = new Entry(record, new CompletableFuture<>());
+    if (queue.offer(entry)) {
       synchronized (queue) {
         queue.notifyAll();
       }
     } else {
       dropped.incrementAndGet();
+      entry.synced.complete(false);
     }
+    return entry.synced;
   }
 
   AuditLog start() {
@@ -84,8 +104,9 @@ public final class AuditLog {
             queue.wait();
           }
         }
+        var _ = awaited.drainPermits();
         flush();
-        Thread.sleep(BATCH_MILLIS);
+        var _ = awaited.tryAcquire(BATCH_MILLIS, TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException _) {
       // This thread is interrupted only when the process ends.
@@ -94,8 +115,9 @@ public final class AuditLog {
 
   /** Writes what is queued. It opens the file each time, so another program may move it away. */
   synchronized void flush() {
-    var records = new ArrayList<ObjectNode>();
-    queue.drainTo(records);
+    var entries = new ArrayList<Entry>();
+    queue.drainTo(entries);
+    var records = new ArrayList<>(entries.stream().map(Entry::record).toList());
     int count = records.size();
     long missing = dropped.getAndSet(0);
     if (missing > 0) {
@@ -106,6 +128,9 @@ public final class AuditLog {
     try {
       rotateIfFull();
       try (var channel = FileChannel.open(file, CREATE, APPEND)) {
+        if (channel.size() == 0) {
+          syncFolder();
+        }
         var bytes = StandardCharsets.UTF_8.encode(lines.toString());
         while (bytes.hasRemaining()) {
           channel.write(bytes);
@@ -119,6 +144,13 @@ public final class AuditLog {
         LOG.warn("Audit records are dropped, since {} cannot be written: {}", file, e.toString());
       }
       failing = true;
+    }
+    entries.forEach(entry -> entry.synced.complete(!failing));
+  }
+
+  private void syncFolder() throws IOException {
+    try (var folder = FileChannel.open(file.toAbsolutePath().getParent())) {
+      folder.force(true);
     }
   }
 

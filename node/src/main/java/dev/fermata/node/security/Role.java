@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Role {
   /** Needs no token. */
   ANYONE,
+  /** Reads the metrics, and nothing else. So it belongs to no team, and may see all their names. */
+  MONITOR,
   /** Reads tuples, workflows and the cluster's state. */
   READ,
   /** Starts and cancels workflows, and runs transactions. */
@@ -19,11 +21,12 @@ public enum Role {
 
   public static Role parse(String text) {
     return switch (text) {
+      case "monitor" -> MONITOR;
       case "read" -> READ;
       case "submit" -> SUBMIT;
       case "deploy" -> DEPLOY;
       case "admin" -> ADMIN;
-      default -> throw new IllegalArgumentException("A role is read, submit, deploy or admin.");
+      default -> throw new IllegalArgumentException("A role is monitor, read, submit, deploy or admin.");
     };
   }
 

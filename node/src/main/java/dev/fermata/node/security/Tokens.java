@@ -74,6 +74,9 @@ public final class Tokens {
       throw new IllegalArgumentException(
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
     }
+    if (role == Role.MONITOR && namespace != null) {
+      throw new IllegalArgumentException("A monitor's token is for the whole cluster, and has no namespace.");
+    }
     var claims =
         role
             + "."

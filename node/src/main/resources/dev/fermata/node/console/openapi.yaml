@@ -10,7 +10,7 @@ info:
 
     A secured cluster answers 401 without a valid token, and 403 if its role is too low. Under `/v1/admin`
     that is `deploy` for programs and workflows, and `admin` for the rest. Elsewhere it is `submit` for
-    changes, and `read` for the rest. Replies, the health probes and the console's files need none.
+    changes, `monitor` for the metrics, and `read` for the rest. Replies, the health probes and the console's files need none.
     A cluster on loopback needs none at all.
 
     Each path has an `x-scope`. With `namespace`, it acts in the token's namespace, or in the one that

@@ -1,4 +1,6 @@
 package dev.fermata.node.gateway;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.admission.Holdings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,10 +28,23 @@ class BodyAggregatorTest {
           it -> it.refuse(new Problem(HANDLED, "")));
 
   /** Open requests have 7.7 MiB, so bodies may borrow three. */
-  private final MemoryBudget budget = new MemoryBudget(110 * MEBIBYTE);
+  private final MemoryBudget budget = new MemoryBudget(128 * MEBIBYTE);
 
   private final BodyAggregator bodyAggregator =
-      new BodyAggregator(125 * MEBIBYTE, budget.open(MemoryBudget.Use.OPEN_REQUESTS));
+      new BodyAggregator(125 * MEBIBYTE, budget.open(MemoryBudget.Use.OPEN_REQUESTS), new Holdings<>());
+
+  private String holder = "batch";
+
+  @Test
+  void oneClientsOpenRequestsLeaveRoomForAnothers() {
+    var slow = new Route(Scope.CLUSTER, Role.READ, HttpMethod.POST, "/", _ -> {});
+    assertThat(Stream.generate(() -> new Upload(slow).end()).limit(5_000)).endsWith(429);
+
+    holder = "shop";
+
+    assertThat(Stream.generate(() -> new Upload(slow).end()).limit(500)).doesNotContain(429);
+    assertThat(Stream.generate(() -> new Upload(slow).end()).limit(500)).endsWith(429);
+  }
 
   @Test
   void bodiesThatNeverEndLeaveRoomForOthers() {
@@ -98,7 +113,9 @@ class BodyAggregatorTest {
     }
 
     Upload(Route route) {
-      body = bodyAggregator.gather(this, route, new Exchange(this, _ -> {}));
+      var exchange = new Exchange(this, _ -> {});
+      exchange.authorized(new Principal(holder, Role.ADMIN, Namespace.DEFAULT, true), null, _ -> {});
+      body = bodyAggregator.gather(this, route, exchange);
     }
 
     Upload add(int bytes) {

@@ -1,4 +1,5 @@
 package dev.fermata.core.home.leader;
+import dev.fermata.core.tuple.Namespace;
 
 import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.home.state.WorkflowState;
@@ -109,7 +110,7 @@ final class HomeMetrics implements LeaderTask {
    * consumer of a channel meets the same tuples.
    */
   void passedOver(String workflow, Malformed malformed) {
-    monitor.malformed(malformed.getChannel(), malformed.getCount());
+    monitor.malformed(Namespace.of(workflow).stored(malformed.getChannel()), malformed.getCount());
     if (!current.loggedMalformed) {
       current.loggedMalformed = true;
       LOG.warn(
