@@ -157,20 +157,24 @@ final class Declarations {
 
   private static @Nullable TransactionAttribute checked(
       Method method, @Nullable TransactionAttribute declared) {
-    var connection = CONNECTION.get();
-    if (connection == null
-        || declared == null
-        || declared.getIsolationLevel() == ISOLATION_DEFAULT) {
-      return declared;
+    if (declared != null) {
+      refuseStricter(ClassUtils.getQualifiedMethodName(method), declared);
     }
+    return declared;
+  }
+
+  /** Throws if this would join a participant's transaction, and get less than it declares. */
+  static void refuseStricter(String called, TransactionDefinition declared) {
+    var connection = CONNECTION.get();
     int propagation = declared.getPropagationBehavior();
-    if ((JOINING.contains(propagation) || propagation == PROPAGATION_NESTED)
+    if (connection != null
+        && declared.getIsolationLevel() != ISOLATION_DEFAULT
+        && (JOINING.contains(propagation) || propagation == PROPAGATION_NESTED)
         && declared.getIsolationLevel() > isolationInForce(connection)) {
       throw refusal(
           "calls %s, which declares a stricter isolation. Declare that on the participant too"
-              .formatted(ClassUtils.getQualifiedMethodName(method)));
+              .formatted(called));
     }
-    return declared;
   }
 
   private static int isolationInForce(Connection connection) {

@@ -1,4 +1,8 @@
 package dev.fermata.spring;
+import org.springframework.context.annotation.Import;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.util.ClassUtils;
+import org.springframework.core.env.Environment;
 
 import dev.fermata.client.AsyncClient;
 import dev.fermata.client.Client;
@@ -28,6 +32,9 @@ import org.springframework.util.ReflectionUtils;
 @AutoConfiguration
 @EnableConfigurationProperties(FermataProperties.class)
 public final class FermataAutoConfiguration {
+  private static final String ADD_VALVES = "addEngineValves";
+  private static final int FIRST_JAVA_WITH_VIRTUAL_THREADS = 21;
+
   FermataAutoConfiguration() {}
 
   @Bean
@@ -97,7 +104,31 @@ public final class FermataAutoConfiguration {
       registration.setLoadOnStartup(0); // Only a servlet that was loaded is destroyed.
       return registration;
     }
+
+    /** Requests that wait for a prepared row could take every thread, and leave its confirm none. */
+    @Bean
+    WebServerFactoryCustomizer<WebServerFactory> fermataThreadCheck(
+        ListableBeanFactory beans, Environment environment) {
+      boolean hasVirtualThreads =
+          environment.getProperty("spring.threads.virtual.enabled", Boolean.class, false)
+              && Runtime.version().feature() >= FIRST_JAVA_WITH_VIRTUAL_THREADS;
+      return factory -> {
+        if (!hasVirtualThreads
+            && !ClassUtils.hasAtLeastOneMethodWithName(factory.getClass(), ADD_VALVES)
+            && Operations.in(beans).values().stream()
+                .anyMatch(it -> it.step() == Operations.Step.PREPARE)) {
+          throw new IllegalStateException(
+              "A @FermataParticipant needs Tomcat, or else spring.threads.virtual.enabled on Java 21.");
+        }
+      };
+    }
   }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = "org.springframework.jdbc.datasource.DataSourceTransactionManager")
+  @ConditionalOnBean(annotation = FermataService.class)
+  @Import(JoinWatcher.class)
+  static class OnJdbc {}
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.apache.catalina.Valve")
@@ -125,7 +156,7 @@ public final class FermataAutoConfiguration {
 
     /** Finds the method by name, since Tomcat's factory is another class in Spring Boot 3 and 4. */
     private static void addTo(WebServerFactory factory, Valve valve) {
-      var add = ReflectionUtils.findMethod(factory.getClass(), "addEngineValves", Valve[].class);
+      var add = ReflectionUtils.findMethod(factory.getClass(), ADD_VALVES, Valve[].class);
       if (add != null) {
         Object valves = new Valve[] {valve};
         ReflectionUtils.invokeMethod(add, factory, valves);

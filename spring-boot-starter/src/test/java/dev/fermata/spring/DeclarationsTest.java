@@ -1,4 +1,7 @@
 package dev.fermata.spring;
+import org.junit.jupiter.api.Test;
+import org.springframework.boot.web.server.WebServerFactory;
+import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,5 +109,15 @@ class DeclarationsTest {
     assertThatThrownBy(() -> application.run().close())
         .rootCause()
         .hasMessageContainingAll(bean.getSimpleName() + ".debit", advice);
+  }
+
+  @Test
+  void aServerWhoseThreadsCannotBeKeptForEndingsIsRefused() {
+    try (var beans = new AnnotationConfigApplicationContext(Apart.class)) {
+      var check = new FermataAutoConfiguration.Services().fermataThreadCheck(beans, beans.getEnvironment());
+
+      assertThatThrownBy(() -> check.customize(new WebServerFactory() {}))
+          .hasMessageContaining("needs Tomcat");
+    }
   }
 }

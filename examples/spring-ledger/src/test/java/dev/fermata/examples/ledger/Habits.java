@@ -1,4 +1,6 @@
 package dev.fermata.examples.ledger;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 import dev.fermata.examples.ledger.Sales.Debit;
 import dev.fermata.spring.FermataParticipant;
@@ -31,8 +33,11 @@ class Habits {
   private final JdbcTemplate db;
   private final Clerk clerk;
   private final ApplicationEventPublisher events;
+  private final TransactionTemplate serializable;
 
-  Habits(JdbcTemplate db, Clerk clerk, ApplicationEventPublisher events) {
+  Habits(JdbcTemplate db, Clerk clerk, ApplicationEventPublisher events, DataSourceTransactionManager manager) {
+    serializable = new TransactionTemplate(manager);
+    serializable.setIsolationLevel(Isolation.SERIALIZABLE.value());
     this.db = db;
     this.clerk = clerk;
     this.events = events;
@@ -48,6 +53,17 @@ class Habits {
   void lax(Debit debit) {
     clerk.check();
     db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
+  @Transactional(isolation = Isolation.SERIALIZABLE)
+  void matching(Debit debit) {
+    templated(debit);
+  }
+
+  @FermataParticipant
+  void templated(Debit debit) {
+    serializable.executeWithoutResult(_ -> db.update(NOTE_ISOLATION, debit.account()));
   }
 
   @FermataParticipant

@@ -36,7 +36,7 @@ class ParticipantIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"strict, serializable", "tenant, read committed", "flushing, read committed"})
+  @CsvSource({"strict, serializable", "matching, serializable", "tenant, read committed", "flushing, read committed"})
   void whatAMethodAsksForIsObeyed(String method, String isolation) {
     assertThat(site.steps(method, method)).containsExactly(200);
     assertThat(entriesOf(method)).isEmpty();
@@ -48,6 +48,7 @@ class ParticipantIT {
   @ParameterizedTest
   @CsvSource({
     "lax,        'Clerk.check, which declares a stricter isolation'",
+    "templated,  declares a stricter isolation",
     "slow,       TransactionTimedOutException",
     "reading,    UncategorizedSQLException",
     "hooked,     for after its commit",
