@@ -1,8 +1,4 @@
 package dev.fermata.spring;
-import org.springframework.context.annotation.Import;
-import org.springframework.beans.factory.config.BeanPostProcessor;
-import org.springframework.util.ClassUtils;
-import org.springframework.core.env.Environment;
 
 import dev.fermata.client.AsyncClient;
 import dev.fermata.client.Client;
@@ -26,6 +22,9 @@ import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Import;
+import org.springframework.core.env.Environment;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
 /** Makes the client's beans, and the servlet for an application that has services. */
@@ -105,7 +104,9 @@ public final class FermataAutoConfiguration {
       return registration;
     }
 
-    /** Requests that wait for a prepared row could take every thread, and leave its confirm none. */
+    /**
+     * Requests that wait for a prepared row could take every thread, and leave its confirm none.
+     */
     @Bean
     WebServerFactoryCustomizer<WebServerFactory> fermataThreadCheck(
         ListableBeanFactory beans, Environment environment) {

@@ -1,17 +1,17 @@
 package dev.fermata.spring;
-import org.junit.jupiter.api.Test;
-import org.springframework.boot.web.server.WebServerFactory;
-import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.web.server.WebServerFactory;
+import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
@@ -114,7 +114,8 @@ class DeclarationsTest {
   @Test
   void aServerWhoseThreadsCannotBeKeptForEndingsIsRefused() {
     try (var beans = new AnnotationConfigApplicationContext(Apart.class)) {
-      var check = new FermataAutoConfiguration.Services().fermataThreadCheck(beans, beans.getEnvironment());
+      var check =
+          new FermataAutoConfiguration.Services().fermataThreadCheck(beans, beans.getEnvironment());
 
       assertThatThrownBy(() -> check.customize(new WebServerFactory() {}))
           .hasMessageContaining("needs Tomcat");

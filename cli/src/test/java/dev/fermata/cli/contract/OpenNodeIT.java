@@ -1,5 +1,4 @@
 package dev.fermata.cli.contract;
-import java.nio.file.StandardCopyOption;
 
 import static dev.fermata.cli.contract.Cli.fermata;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +14,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;

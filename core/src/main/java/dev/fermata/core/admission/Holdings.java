@@ -32,6 +32,7 @@ public final class Holdings<K> {
       long bytes, K holder, MemoryBudget.Account memory) {
     int holders = held.size() + (held.containsKey(holder) ? 0 : 1);
     long part = (total - bytes) / holders / 2;
-    return held.getOrDefault(holder, 0L) - bytes < (memory.isExhausted() ? Math.min(part, 1) : part);
+    return held.getOrDefault(holder, 0L) - bytes
+        < (memory.isExhausted() ? Math.min(part, 1) : part);
   }
 }

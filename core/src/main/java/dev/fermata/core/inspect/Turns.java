@@ -1,16 +1,12 @@
 package dev.fermata.core.inspect;
-import java.util.Objects;
-import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.tuple.FairLines;
 import dev.fermata.core.tuple.FairPlaces;
 import dev.fermata.core.tuple.Namespace;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.SequencedMap;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -48,7 +44,8 @@ final class Turns {
         };
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
     places.take(asker);
-    waiting.add(new Waiting(asker, deadline, () -> question.accept(end), () -> then.accept(tooMany())));
+    waiting.add(
+        new Waiting(asker, deadline, () -> question.accept(end), () -> then.accept(tooMany())));
     beginNext();
   }
 

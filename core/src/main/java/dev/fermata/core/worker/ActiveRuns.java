@@ -1,15 +1,13 @@
 package dev.fermata.core.worker;
-import java.util.HashMap;
-import java.util.Map;
-import dev.fermata.core.admission.Holdings;
-import dev.fermata.core.tuple.FairLines;
 
+import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.tuple.FairLines;
 import dev.fermata.core.tuple.Namespace;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * bound their number.
  *
  * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
- * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace
- * stop another, which always has room for a small run.
+ * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace stop
+ * another, which always has room for a small run.
  */
 final class ActiveRuns {
   /** Runs are charged in multiples of this, which also covers their fixed parts. */
@@ -102,7 +100,10 @@ final class ActiveRuns {
 
   /** Whether the runs that were let in have grown so much that this one must give way at once. */
   boolean mustGiveWay(Run run) {
-    return memory.isOverdrawn() && charges.size() > 2 && charges.first().run != run && !isAssured(run);
+    return memory.isOverdrawn()
+        && charges.size() > 2
+        && charges.first().run != run
+        && !isAssured(run);
   }
 
   private boolean isAssured(Run run) {

@@ -1,8 +1,8 @@
 package dev.fermata.node.gateway;
-import dev.fermata.core.admission.Holdings;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.http.Request;
 import io.netty.buffer.ByteBuf;
@@ -31,7 +31,8 @@ final class BodyAggregator {
   private final Holdings<Principal> senders;
   private long gatheredBytes;
 
-  BodyAggregator(long maxGatheredBytes, MemoryBudget.Account openRequests, Holdings<Principal> senders) {
+  BodyAggregator(
+      long maxGatheredBytes, MemoryBudget.Account openRequests, Holdings<Principal> senders) {
     this.senders = senders;
     this.maxGatheredBytes = maxGatheredBytes;
     this.openRequests = openRequests;

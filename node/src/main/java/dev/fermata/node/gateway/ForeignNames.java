@@ -11,7 +11,9 @@ final class ForeignNames {
 
   private ForeignNames() {}
 
-  /** Sums their series in Prometheus's text under one name, so that totals and alerts still hold. */
+  /**
+   * Sums their series in Prometheus's text under one name, so that totals and alerts still hold.
+   */
   static String hiddenIn(String metrics) {
     var shown = new StringBuilder();
     var sums = new LinkedHashMap<String, Double>();
@@ -25,7 +27,8 @@ final class ForeignNames {
       if (name.find()) {
         var hidden = name.replaceAll("$1=\"(other namespaces)\"");
         int space = hidden.lastIndexOf(' ');
-        sums.merge(hidden.substring(0, space), Double.valueOf(hidden.substring(space)), Double::sum);
+        sums.merge(
+            hidden.substring(0, space), Double.valueOf(hidden.substring(space)), Double::sum);
       } else if (!line.isEmpty()) {
         if (line.startsWith("#")) {
           endFamily.run();

@@ -1,12 +1,8 @@
 package dev.fermata.node.gateway;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

@@ -113,7 +113,9 @@ public final class Meters {
         "/metrics",
         exchange ->
             loop.offload(
-                exchange.principal().seesAllMetrics() ? registry::scrape : () -> ForeignNames.hiddenIn(registry.scrape()),
+                exchange.principal().seesAllMetrics()
+                    ? registry::scrape
+                    : () -> ForeignNames.hiddenIn(registry.scrape()),
                 text -> exchange.answer(200, PROMETHEUS_TEXT, ByteString.copyFromUtf8(text))));
   }
 }

@@ -1,7 +1,4 @@
 package dev.fermata.node.gateway;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +10,9 @@ import dev.fermata.node.security.AuditLog;
 import dev.fermata.node.security.AuditLogs;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ final class RequestAudit {
       Set.of("id", "name", "state", "program", "hash", "types", "results", "outcome", "repeat");
 
   private static final Problem UNRECORDED =
-      new Problem(503, "This node cannot write its audit log, so it did nothing. Ask another node.");
+      new Problem(
+          503, "This node cannot write its audit log, so it did nothing. Ask another node.");
 
   private static final AtomicLong REQUESTS = new AtomicLong();
 
@@ -72,8 +73,8 @@ final class RequestAudit {
   }
 
   /**
-   * Records the request before it may take effect, and then its answer. The
-   * target is never cut, or padding could hide its end. HTTP limits it to 16 KiB.
+   * Records the request before it may take effect, and then its answer. The target is never cut, or
+   * padding could hide its end. HTTP limits it to 16 KiB.
    */
   void admitted(Request request, Route route, Exchange exchange) {
     if (!route.isAudited()) {
@@ -98,9 +99,13 @@ final class RequestAudit {
         });
   }
 
-  private void actOnceSynced(CompletableFuture<Boolean> synced, Exchange exchange, Runnable action) {
-    var _ = synced.completeOnTimeout(false, SYNC_SECONDS, TimeUnit.SECONDS).thenAccept(
-        isOnDisk -> lane.execute(isOnDisk ? action : () -> exchange.refuse(UNRECORDED)));
+  private void actOnceSynced(
+      CompletableFuture<Boolean> synced, Exchange exchange, Runnable action) {
+    var _ =
+        synced
+            .completeOnTimeout(false, SYNC_SECONDS, TimeUnit.SECONDS)
+            .thenAccept(
+                isOnDisk -> lane.execute(isOnDisk ? action : () -> exchange.refuse(UNRECORDED)));
   }
 
   /** A client's route answers with a workflow's own data, which no record may hold. */

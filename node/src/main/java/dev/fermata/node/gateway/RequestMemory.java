@@ -1,6 +1,6 @@
 package dev.fermata.node.gateway;
-import dev.fermata.core.admission.Holdings;
 
+import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.MemoryBudget.Use;
 import dev.fermata.node.transport.Descriptors;
@@ -26,18 +26,23 @@ public final class RequestMemory {
   }
 
   BodyAggregator bodies() {
-    return new BodyAggregator(bodyBytes(Use.UNFINISHED_BODIES), budget.open(Use.OPEN_REQUESTS), senders);
+    return new BodyAggregator(
+        bodyBytes(Use.UNFINISHED_BODIES), budget.open(Use.OPEN_REQUESTS), senders);
   }
 
   BodyAggregator bodiesOfStrangers() {
     return new BodyAggregator(
-        bodyBytes(Use.UNFINISHED_BODIES_OF_STRANGERS), budget.open(Use.OPEN_REQUESTS_OF_STRANGERS), new Holdings<>());
+        bodyBytes(Use.UNFINISHED_BODIES_OF_STRANGERS),
+        budget.open(Use.OPEN_REQUESTS_OF_STRANGERS),
+        new Holdings<>());
   }
 
   /** An administrator's JAR or piece of a backup may be larger than all of a lane's part. */
   BodyAggregator largeBodies(int maxBodyBytes) {
     return new BodyAggregator(
-        Math.max(maxBodyBytes, bodyBytes(Use.UNFINISHED_BODIES)), budget.open(Use.OPEN_REQUESTS), senders);
+        Math.max(maxBodyBytes, bodyBytes(Use.UNFINISHED_BODIES)),
+        budget.open(Use.OPEN_REQUESTS),
+        senders);
   }
 
   long bodyBytes(Use use) {

@@ -26,7 +26,8 @@ public enum Role {
       case "submit" -> SUBMIT;
       case "deploy" -> DEPLOY;
       case "admin" -> ADMIN;
-      default -> throw new IllegalArgumentException("A role is monitor, read, submit, deploy or admin.");
+      default ->
+          throw new IllegalArgumentException("A role is monitor, read, submit, deploy or admin.");
     };
   }
 

@@ -75,7 +75,8 @@ public final class Tokens {
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
     }
     if (role == Role.MONITOR && namespace != null) {
-      throw new IllegalArgumentException("A monitor's token is for the whole cluster, and has no namespace.");
+      throw new IllegalArgumentException(
+          "A monitor's token is for the whole cluster, and has no namespace.");
     }
     var claims =
         role

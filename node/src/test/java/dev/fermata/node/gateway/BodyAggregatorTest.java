@@ -1,10 +1,10 @@
 package dev.fermata.node.gateway;
-import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.admission.Holdings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.http.Request;
 import dev.fermata.http.Response;
 import dev.fermata.node.security.Role;
@@ -31,7 +31,8 @@ class BodyAggregatorTest {
   private final MemoryBudget budget = new MemoryBudget(128 * MEBIBYTE);
 
   private final BodyAggregator bodyAggregator =
-      new BodyAggregator(125 * MEBIBYTE, budget.open(MemoryBudget.Use.OPEN_REQUESTS), new Holdings<>());
+      new BodyAggregator(
+          125 * MEBIBYTE, budget.open(MemoryBudget.Use.OPEN_REQUESTS), new Holdings<>());
 
   private String holder = "batch";
 
@@ -114,7 +115,8 @@ class BodyAggregatorTest {
 
     Upload(Route route) {
       var exchange = new Exchange(this, _ -> {});
-      exchange.authorized(new Principal(holder, Role.ADMIN, Namespace.DEFAULT, true), null, _ -> {});
+      exchange.authorized(
+          new Principal(holder, Role.ADMIN, Namespace.DEFAULT, true), null, _ -> {});
       body = bodyAggregator.gather(this, route, exchange);
     }
 

@@ -1,5 +1,4 @@
 package dev.fermata.verification.membership;
-import dev.fermata.core.schema.Export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.TicketPage;

@@ -1,16 +1,12 @@
 package dev.fermata.verification.membership;
-import dev.fermata.core.control.Stamps;
-import dev.fermata.core.program.ServiceSettings;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.api.Channels;
-import dev.fermata.api.Flow;
-import dev.fermata.api.Workflow;
 import dev.fermata.core.admission.MemoryBudget.Use;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Namespace;
@@ -19,21 +15,13 @@ import dev.fermata.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One namespace's workflows all wake at once, and there is memory for only a few. */
 class WokenCrowdTest {
-  public static final class Waiting {
-    public record Sign() {}
-
-    @Workflow
-    public static Sign await(Flow flow, Sign input) {
-      return flow.read(Channels.named("signs", Sign.class).at("k"));
-    }
-  }
-
   private static final int CROWD = 700;
   private static final Namespace BATCH = Namespace.named("batch");
   private static final Namespace SHOP = Namespace.named("shop");
@@ -62,24 +50,34 @@ class WokenCrowdTest {
   }
 
   private void park(Namespace namespace, int workflows) {
-    var jar = Program.pack(List.of(Waiting.class));
-    this.<Admin.Deployed>done(then -> fleet.admin("n1").deploy(namespace, jar, ServiceSettings.of(Map.of()), Set.of(), Stamps.NONE, then));
+    var jar = Program.pack(List.of(Signs.class));
+    this.<Admin.Deployed>done(
+        then ->
+            fleet
+                .admin("n1")
+                .deploy(namespace, jar, ServiceSettings.of(Map.of()), Set.of(), Stamps.NONE, then));
     for (int i = 0; i < workflows; i++) {
       var id = namespace.stored("w" + i);
       var input = ByteString.copyFromUtf8("{}");
-      this.<Status>done(then -> lane.clientService().start(id, namespace.stored("await"), input, "", then));
+      this.<Status>done(
+          then -> lane.clientService().start(id, namespace.stored("await"), input, "", then));
       follow(id);
     }
   }
 
   private void follow(String id) {
-    lane.clientService().status(id, 60_000, outcome -> {
-      if (outcome instanceof Outcome.Done<Status>(var status) && status.getEnding().getCommitted()) {
-        committed.add(Namespace.of(id));
-      } else {
-        follow(id);
-      }
-    });
+    lane.clientService()
+        .status(
+            id,
+            60_000,
+            outcome -> {
+              if (outcome instanceof Outcome.Done<Status>(var status)
+                  && status.getEnding().getCommitted()) {
+                committed.add(Namespace.of(id));
+              } else {
+                follow(id);
+              }
+            });
   }
 
   private void wake(Namespace namespace) {

@@ -1,10 +1,10 @@
 package dev.fermata.core.home.leader;
-import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.admission.Holdings;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,7 +98,7 @@ final class Assignments {
     if (assignment != null) {
       charge(assignment, 0);
       entryMemory.add(-ENTRY_BYTES);
-    entryHoldings.add(Namespace.of(id), -ENTRY_BYTES);
+      entryHoldings.add(Namespace.of(id), -ENTRY_BYTES);
       count(assignment.type, -1);
       readingAgain -= assignment.readAgain ? 1 : 0;
     }

@@ -1,15 +1,13 @@
 package dev.fermata.core.home.leader;
-import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.tuple.FairLines;
+import dev.fermata.core.tuple.Namespace;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

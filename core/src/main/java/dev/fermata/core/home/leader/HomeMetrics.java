@@ -1,5 +1,4 @@
 package dev.fermata.core.home.leader;
-import dev.fermata.core.tuple.Namespace;
 
 import dev.fermata.core.home.state.Starvation;
 import dev.fermata.core.home.state.WorkflowState;
@@ -14,6 +13,7 @@ import dev.fermata.core.schema.Malformed;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Pulse;
 import dev.fermata.core.schema.Setbacks;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,6 +1,4 @@
 package dev.fermata.core.home.leader;
-import java.util.Set;
-import dev.fermata.core.tuple.Namespace;
 
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
@@ -10,9 +8,11 @@ import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.SubscriptionState;
 import dev.fermata.core.schema.Watch;
 import dev.fermata.core.space.leader.Subscribers;
+import dev.fermata.core.tuple.Namespace;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,4 @@
 package dev.fermata.core.home.leader;
-import java.util.function.Predicate;
-import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.state.WorkflowState;
@@ -14,17 +11,17 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Subscribe;
 import dev.fermata.core.schema.Wait;
 import dev.fermata.core.schema.Watch;
-import java.util.ArrayDeque;
+import dev.fermata.core.tuple.FairLines;
+import dev.fermata.core.tuple.Namespace;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +73,8 @@ final class Watches implements LeaderTask, WatchStream.Listener {
   private final Map<Integer, UrgentWatches> overflowed = new TreeMap<>();
 
   /** The fired watches that wait until more workflows of their namespaces can be woken. */
-  private final FairLines<Watch> awaitingRoom = new FairLines<>(it -> Namespace.of(it.getWorkflow()));
+  private final FairLines<Watch> awaitingRoom =
+      new FairLines<>(it -> Namespace.of(it.getWorkflow()));
 
   private int knownShards;
 
@@ -197,7 +195,9 @@ final class Watches implements LeaderTask, WatchStream.Listener {
 
   private void wakeThoseWithRoom() {
     var hasRoom = isFull.negate();
-    for (var watch = awaitingRoom.poll(hasRoom); watch != null; watch = awaitingRoom.poll(hasRoom)) {
+    for (var watch = awaitingRoom.poll(hasRoom);
+        watch != null;
+        watch = awaitingRoom.poll(hasRoom)) {
       var workflow = workflows.find(watch.getWorkflow());
       // A later revision has a watch of its own.
       if (workflow != null

@@ -1,5 +1,4 @@
 package dev.fermata.core.home.leader;
-import dev.fermata.core.tuple.Namespace;
 
 import static dev.fermata.core.home.leader.DeferredWorkflows.GATHERING;
 import static dev.fermata.core.home.leader.DeferredWorkflows.TO_RUN;
@@ -20,6 +19,7 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -234,7 +234,9 @@ final class WorkflowScheduler implements LeaderTask {
   }
 
   private void wakeOrDefer(WorkflowState workflow, boolean readAgain) {
-    if (!assignments.hasRoom(readAgain) && !hasEntry(workflow.id()) && !assignments.isBelowItsPart(Namespace.of(workflow.id()))) {
+    if (!assignments.hasRoom(readAgain)
+        && !hasEntry(workflow.id())
+        && !assignments.isBelowItsPart(Namespace.of(workflow.id()))) {
       leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);

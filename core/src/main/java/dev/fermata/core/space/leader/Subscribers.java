@@ -1,7 +1,4 @@
 package dev.fermata.core.space.leader;
-import java.util.List;
-import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.FairLines;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -13,11 +10,14 @@ import dev.fermata.core.schema.SubscriptionState;
 import dev.fermata.core.schema.Watch;
 import dev.fermata.core.space.Hold;
 import dev.fermata.core.tuple.ChannelHashes;
+import dev.fermata.core.tuple.FairLines;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -88,7 +88,8 @@ public final class Subscribers {
     return fired.hasChannelHash() ? Namespace.INTERNAL : Namespace.of(fired.getWorkflow());
   }
 
-  private record HeldPoll(List<String> withoutRoom, Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
+  private record HeldPoll(
+      List<String> withoutRoom, Consumer<SubscriptionState> reply, Loop.Timer timeout) {}
 
   /**
    * One home's subscription. The watches of its previous subscription stay until the next lease
@@ -181,7 +182,9 @@ public final class Subscribers {
       answerPoll(state());
       held =
           new HeldPoll(
-              poll.getWithoutRoomList(), reply, deadlines.after(loop.timings().shard().subscriptionPollMillis, this::timeOut));
+              poll.getWithoutRoomList(),
+              reply,
+              deadlines.after(loop.timings().shard().subscriptionPollMillis, this::timeOut));
       answerPollIfFired();
     }
 
@@ -265,7 +268,8 @@ public final class Subscribers {
     }
 
     private void timeOut() {
-      boolean empty = entries.isEmpty() && fired.isEmpty() && sent.isEmpty() && !overflowed.contains(this);
+      boolean empty =
+          entries.isEmpty() && fired.isEmpty() && sent.isEmpty() && !overflowed.contains(this);
       answerPoll(state().setEmptyAfter(empty ? batches : 0));
     }
 

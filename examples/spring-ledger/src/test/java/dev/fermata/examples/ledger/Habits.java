@@ -1,6 +1,4 @@
 package dev.fermata.examples.ledger;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
-import org.springframework.transaction.support.TransactionTemplate;
 
 import dev.fermata.examples.ledger.Sales.Debit;
 import dev.fermata.spring.FermataParticipant;
@@ -8,12 +6,14 @@ import dev.fermata.spring.FermataService;
 import dev.fermata.spring.ServiceCall;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.stereotype.Component;
 import org.springframework.transaction.annotation.Isolation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.event.TransactionalEventListener;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Participants that use what applications commonly do of Spring and PostgreSQL. */
 @FermataService(name = "ledger")
@@ -35,7 +35,11 @@ class Habits {
   private final ApplicationEventPublisher events;
   private final TransactionTemplate serializable;
 
-  Habits(JdbcTemplate db, Clerk clerk, ApplicationEventPublisher events, DataSourceTransactionManager manager) {
+  Habits(
+      JdbcTemplate db,
+      Clerk clerk,
+      ApplicationEventPublisher events,
+      DataSourceTransactionManager manager) {
     serializable = new TransactionTemplate(manager);
     serializable.setIsolationLevel(Isolation.SERIALIZABLE.value());
     this.db = db;

@@ -36,7 +36,12 @@ class ParticipantIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"strict, serializable", "matching, serializable", "tenant, read committed", "flushing, read committed"})
+  @CsvSource({
+    "strict, serializable",
+    "matching, serializable",
+    "tenant, read committed",
+    "flushing, read committed"
+  })
   void whatAMethodAsksForIsObeyed(String method, String isolation) {
     assertThat(site.steps(method, method)).containsExactly(200);
     assertThat(entriesOf(method)).isEmpty();
