@@ -67,7 +67,7 @@ class Habits {
 
   @FermataParticipant
   void templated(Debit debit) {
-    serializable.executeWithoutResult(_ -> db.update(NOTE_ISOLATION, debit.account()));
+    serializable.executeWithoutResult(status -> db.update(NOTE_ISOLATION, debit.account()));
   }
 
   @FermataParticipant
