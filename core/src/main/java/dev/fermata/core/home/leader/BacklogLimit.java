@@ -4,6 +4,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -14,10 +15,18 @@ import java.util.stream.IntStream;
  * is refused only if it would join the backlog.
  */
 record BacklogLimit(WorkflowScheduler scheduler, Router router) {
+  /**
+   * The type under which a workflow is counted. Each namespace's transactions are one of their own.
+   */
+  static String typeOf(Start start) {
+    var type = start.getType();
+    return type.equals(Program.TRANSACTION) ? Namespace.of(start.getWorkflow()).stored(type) : type;
+  }
+
   /** What the client is told, if this start must be refused. */
   Optional<String> refusalOf(Start start) {
     var type = start.getType();
-    if (!scheduler.isFullOf(type)) {
+    if (!scheduler.isFullOf(start)) {
       return Optional.empty();
     }
     if (Outages.shardGroups(router).findAny().isEmpty()) {

@@ -191,8 +191,13 @@ final class WorkflowScheduler implements LeaderTask {
    * Whether the backlog is full, and has too many of this type. While a shard is missing, the far
    * larger bound on disk applies: only running a workflow shows whether it needs that shard.
    */
-  boolean isFullOf(String type) {
-    return overflow.isFullOf(type) || (isBacklogged() && !hasReserve(type) && !isInOutage());
+  boolean isFullOf(Start start) {
+    var type = BacklogLimit.typeOf(start);
+    return overflow.isFullOf(type)
+        || (isBacklogged()
+            && !hasReserve(type)
+            && !assignments.isBelowItsPart(Namespace.of(type))
+            && !isInOutage());
   }
 
   private boolean isInOutage() {
@@ -243,14 +248,14 @@ final class WorkflowScheduler implements LeaderTask {
     } else if (!readAgain && mayGather(workflow, 0)) {
       defer(
           new DeferredWorkflows.Entry(
-              workflow.id(), workflow.start().getType(), GATHERING, 0, false));
+              workflow.id(), BacklogLimit.typeOf(workflow.start()), GATHERING, 0, false));
     } else {
       wake(workflow, readAgain);
     }
   }
 
   private void deferRun(WorkflowState workflow, boolean readAgain) {
-    var type = workflow.start().getType();
+    var type = BacklogLimit.typeOf(workflow.start());
     defer(
         new DeferredWorkflows.Entry(workflow.id(), type, TO_RUN, largeBytes(workflow), readAgain));
   }
@@ -466,7 +471,7 @@ final class WorkflowScheduler implements LeaderTask {
       assignment =
           new Assignment(
               workerPool.workerFor(id),
-              start.getType(),
+              BacklogLimit.typeOf(start),
               loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       assignments.setReadAgain(assignment, deferred.remove(id));
