@@ -2,13 +2,18 @@
 
 **Who found it.** An outside review, with 30,000 workflows woken by one put, and with a flood of messages.
 
-**Cause.** Workflows for which a worker has no memory waited in one line for all namespaces, in front of the fair scheduler. Starts are held back at the door, but wakes are not.
+**Cause.** The lane's scheduler is fair, but a wake passes four things before it that were not: the shard's queue of fired watches, the home's room for assignments,
+its queue of deferred workflows, and the worker's room for runs. Starts are held back at the door, so only wakes could fill them.
 
-**Fix.** `ActiveRuns` has a line for each namespace, and gives room to them in turn. A share of the memory for each would also have worked, but would leave room idle, and a turn comes as soon as any run ends.
+**Fix.** Each queue is a `FairLines`, with a line for each namespace. A home tells the shard whose watches it has no room for, and fetches the others.
+Each room has `Holdings`: a namespace with less than half an equal part is let in even when the share is spent, and at the ceiling it still gets one small item.
 
-**Test.** `WaitingRunsTest`. The simulation has no namespaces.
+**What failed.** The first fix only let namespaces take turns for a worker's room. That helped the messages, but 34 of 54 puts beside the crowd still got 503.
+A turn is no use while there is no room, and idle runs that wake take room without asking. We then suspected `DeferredWorkflows`, but only large workflows wait there.
 
-**Cost.** None.
+**Found by the new test.** All namespaces' transactions counted as one type in a full backlog, so one team's could get another's refused. Each now has its own.
 
-**Still open.** The flood of messages now costs the other team no 503, with a median of 1.1 s in place of 4 to 5. The woken crowd is no better: 34 of 54 puts got 503 on three busy cores, and 32 without the fix.
-We had guessed that this line was the only one. `DeferredWorkflows` has another, at the home, and is the next to try. Only the review's script shows this part: it has no test yet.
+**Test.** `WokenCrowdTest` counts how many of a crowd commit before another namespace's workflow. The review's scripts pass, in one run each on three cores:
+54 of 54 puts beside the crowd, with a median of 0.28 s, and 84 of 84 beside the messages, with 0.46 s. The simulation never fills a node's memory.
+
+**Cost.** Two more lookups in a map for each run and each assignment. Timers still fire in the order of their deadlines, whoever set them.
