@@ -52,9 +52,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClientService {
 
   private static final int SECRET_BYTES = 16;
-  private static final String ID_USED =
-      "A request with the id '%s' has committed or aborted, and its outcome is no longer kept."
-          + " If this is not a repeat of it, choose a new id.";
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
@@ -543,7 +540,13 @@ public final class ClientService {
       case ID_TAKEN ->
           clientRequest.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
-      case ID_USED -> clientRequest.refuse(Why.FORGOTTEN, ID_USED.formatted(id));
+      case ID_USED ->
+          clientRequest.refuse(
+              Why.FORGOTTEN,
+              "A request with the id '"
+                  + id
+                  + "' has committed or aborted, and its outcome is no longer kept."
+                  + " If this is not a repeat of it, choose a new id.");
       case OVERLOADED ->
           clientRequest.refuseForOverload(
               response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());
