@@ -40,6 +40,10 @@ public final class WorkflowListing {
       Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
 
   private static final int MAX_RECORDS = 250;
+
+  /** Each takes three reads: its agenda, its record and its entry. */
+  private static final int MAX_UNFINISHED_PASSED_OVER = MAX_RECORDS / 3;
+
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_IN_A_SECTION = 1_000;
   private static final int TIME_DIGITS = 16;
@@ -148,7 +152,13 @@ public final class WorkflowListing {
             return false;
           }
           var status = read(id, unfinished ? store.get(Table.RECORDS.key(id)) : value);
-          return examine(index.find(status), MAX_RECORDS);
+          var entry = index.find(status);
+          boolean goesOn = examine(entry, MAX_RECORDS);
+          if (goesOn && unfinished && examined - matches >= MAX_UNFINISHED_PASSED_OVER) {
+            stopAt(entry);
+            return false;
+          }
+          return goesOn;
         });
   }
 
