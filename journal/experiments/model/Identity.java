@@ -33,7 +33,14 @@ public final class Identity {
     PROXY_REPLACES_A_DISK,
     REDEEMER_LEARNS_NOTHING,
     STORE_IS_NOT_SPENT,
-    STORE_AND_PEER
+    STORE_AND_PEER,
+    STORED_PROXY_FORGETS,
+    STORE_PASSES_NOTHING_ON,
+    TWO_VERDICTS,
+    SURVIVORS_BEFORE_THE_COMMIT,
+    FREE_BEFORE_THE_COMMIT,
+    COPY_NEEDS_ONE_HOLDER,
+    ONE_OF_TWO_HOLDERS_IS_A_PROXY
   }
 
   /** How many of each a history may have. */
@@ -41,11 +48,26 @@ public final class Identity {
       String name, int terms, int entries, int reboots, int copies, int numbers, int stops, int changes) {
     /** Whether holders are proxies. Every node can then be in two places, and needs incarnations. */
     boolean proxies() {
-      return name.startsWith("prox") || store();
+      return name.startsWith("prox") || store() || holders();
     }
 
     boolean store() {
-      return name.equals("store");
+      return name.startsWith("store");
+    }
+
+    /** Whether the store is the proxy of those whose tokens it has. */
+    boolean storedProxies() {
+      return name.startsWith("stored");
+    }
+
+    /** Whether a token may have two holders. */
+    boolean holders() {
+      return name.startsWith("holders");
+    }
+
+    /** How often a log may name two survivors, or end that. A void naming is the same as none. */
+    int namings() {
+      return name.contains("survivors") ? 2 : 0;
     }
   }
 
@@ -60,9 +82,19 @@ public final class Identity {
           new Bounds("proxies-twice", 1, 2, 0, 1, 2, 2, 0),
           new Bounds("proxies-reboot", 2, 2, 1, 1, 2, 1, 0),
           new Bounds("proxies-absence", 1, 4, 0, 1, 1, 1, 3),
-          new Bounds("store", 1, 2, 0, 1, 1, 3, 0));
+          new Bounds("store", 1, 2, 0, 1, 1, 3, 0),
+          new Bounds("stored-proxies", 2, 2, 0, 1, 2, 1, 0),
+          new Bounds("stored-proxies-twice", 1, 2, 0, 1, 2, 2, 0),
+          new Bounds("stored-proxies-reboot", 2, 2, 1, 1, 2, 1, 0),
+          new Bounds("survivors", 2, 4, 0, 1, 2, 0, 0),
+          new Bounds("survivors-reboot", 2, 3, 1, 1, 2, 0, 0),
+          new Bounds("survivors-absence", 1, 4, 0, 1, 1, 0, 2),
+          new Bounds("stored-survivors", 1, 3, 0, 1, 1, 1, 0),
+          new Bounds("holders", 2, 2, 0, 1, 2, 1, 0));
 
-  static final int[] NODE = {0, 1, 2, 1};
+  // The last three are the proxies in the store.
+  static final int[] NODE = {0, 1, 2, 1, 0, 1, 2};
+  static final int STORED = 4;
   static final String[] MACHINE = {"A", "B", "C", "B2"};
   static final int B = 1;
   static final int ABSENT = 0, LOST = 1, UNPROVEN = 2, PROVEN = 3;
@@ -71,13 +103,19 @@ public final class Identity {
   static final int STANDING = 0, TERM = 1, LOG = 2, COMMIT = 3, LEADS = 4, ELECTORS = 5, NUMBER = 6,
       TOKEN = 7, GRANTED = 8;
   // These have a value for each node. A holder knows the term, log and incarnation at the stop.
-  static final int FENCE = 9, HELD = 12, HELD_TERM = 15, HELD_LOG = 18, HELD_NUMBER = 21, FIELDS = 24;
+  static final int FENCE = 9, HELD = 12, HELD_TERM = 15, HELD_LOG = 18, HELD_NUMBER = 21;
+  // The nodes that hold a machine's token, and whether it has kept the mark of its stop.
+  static final int HOLDERS = 24, MARKED = 25, FIELDS = 26;
   // The history's fields.
-  static final int COMMITTED = 4 * FIELDS, COPIES = COMMITTED + 1, NUMBERS = COPIES + 1,
-      STOPS = NUMBERS + 1, REBOOTS = STOPS + 1, STORE = REBOOTS + 1, SIZE = STORE + 3;
+  static final int COMMITTED = 7 * FIELDS, COPIES = COMMITTED + 1, NUMBERS = COPIES + 1,
+      STOPS = NUMBERS + 1, REBOOTS = STOPS + 1, STORE = REBOOTS + 1, SHARED = STORE + 3,
+      SIZE = SHARED + 1;
 
   /** The last entry of a log, and through its parent all of it. Members are sets of nodes. */
-  record Log(int parent, int term, int voters, int learners, int length, int changes) {}
+  record Log(int parent, int term, int voters, int learners, int length, int changes, Naming naming) {}
+
+  /** The survivors by the latest entry that could name any, at its place in the log; and before. */
+  record Naming(int latest, int earlier, int at, int count) {}
 
   record State(short[] values) {
     int get(int machine, int field) {
@@ -141,13 +179,16 @@ public final class Identity {
       case LEARNERS_NOT_HEARD, LEAVERS_NOT_HEARD -> bounds.name.equals("absence");
       case PROXY_IGNORES_LOG, PROXY_OUTLIVES_FENCE, PROXY_REPLACES_A_DISK, REDEEMER_LEARNS_NOTHING ->
           bounds.name.equals("proxies");
-      case STORE_IS_NOT_SPENT, STORE_AND_PEER -> bounds.store();
+      case STORE_IS_NOT_SPENT, STORE_AND_PEER -> bounds.name.equals("store");
+      case STORED_PROXY_FORGETS, STORE_PASSES_NOTHING_ON -> bounds.name.equals("stored-proxies");
+      case TWO_VERDICTS, SURVIVORS_BEFORE_THE_COMMIT, FREE_BEFORE_THE_COMMIT -> bounds.name.equals("survivors");
+      case COPY_NEEDS_ONE_HOLDER, ONE_OF_TWO_HOLDERS_IS_A_PROXY -> bounds.holders();
       default -> bounds.name.equals("stops");
     };
   }
 
   String search() {
-    int first = intern(new Log(-1, 0, 0b111, 0, 0, 0));
+    int first = intern(new Log(-1, 0, 0b111, 0, 0, 0, new Naming(0, 0, 0, 0)));
     for (int leader = 0; leader <= B; leader++) {
       var start = new State(new short[SIZE]);
       for (int m = 0; m < 3; m++) {
@@ -179,11 +220,19 @@ public final class Identity {
     }
     for (int others = 0; others < 16; others++) {
       if (areOtherNodes(m, others)) {
-        elect(m, others);
+        elect(m, others, -1);
         stopCleanly(m, others);
         if (now.get(m, LEADS) == 1) {
           round(m, others);
-          admit(m, others);
+          admit(m, others, -1);
+        }
+        for (int node = 0; node < 3 && bounds.storedProxies(); node++) {
+          if (now.values[STORE + node] != 0 && !has(nodes(others | 1 << m), node)) {
+            elect(m, others, STORED + node);
+            if (now.get(m, LEADS) == 1) {
+              admit(m, others, STORED + node);
+            }
+          }
         }
         if (Integer.bitCount(others) == 1) {
           redeem(m, Integer.numberOfTrailingZeros(others));
@@ -193,7 +242,7 @@ public final class Identity {
     if (bounds.store()) {
       useStore(m);
     }
-    if (now.get(m, GRANTED) == 1 && now.get(m, TOKEN) != 0 && now.get(m, STANDING) == UNPROVEN) {
+    if (isGranted(m) && now.get(m, TOKEN) != 0 && now.get(m, STANDING) == UNPROVEN) {
       step("gets its token's answer", m, 0, s -> prove(s, m));
     }
     if (now.get(m, LEADS) == 1) {
@@ -201,10 +250,18 @@ public final class Identity {
     }
   }
 
+  /** The machine that stopped needs any holder, and another needs all. */
+  boolean isGranted(int m) {
+    return now.get(m, GRANTED) != 0
+        && ((now.get(m, HOLDERS) & ~now.get(m, GRANTED)) == 0 || now.get(m, MARKED) == 1
+            || mistake == Mistake.COPY_NEEDS_ONE_HOLDER);
+  }
+
   // Faults
 
   void reboot(State s, int m) {
     s.set(m, STANDING, Math.min(s.get(m, STANDING), UNPROVEN));
+    s.set(m, MARKED, 0);
     restart(s, m);
     // A disk with a token of its own keeps those of others, for the start that redeems it.
     if (s.get(m, TOKEN) == 0) {
@@ -221,7 +278,7 @@ public final class Identity {
   }
 
   void dropToken(State s, int holder, int node) {
-    for (int field = HELD; field < FIELDS; field += 3) {
+    for (int field = HELD; field < HOLDERS; field += 3) {
       s.set(holder, field + node, 0);
     }
   }
@@ -294,7 +351,7 @@ public final class Identity {
   // Clean stops
 
   void stopCleanly(int m, int holders) {
-    int allowed = mistake == Mistake.EITHER_OF_TWO_HOLDERS ? 2 : 1;
+    int allowed = mistake == Mistake.EITHER_OF_TWO_HOLDERS || bounds.holders() ? 2 : 1;
     if (now.values[STOPS] == bounds.stops || now.get(m, STANDING) != PROVEN
         || Integer.bitCount(holders) != allowed) {
       return;
@@ -322,6 +379,10 @@ public final class Identity {
     if (mistake != Mistake.STOP_KEEPS_MARK) {
       reboot(s, m);
     }
+    if (bounds.holders()) {
+      s.set(m, HOLDERS, s.values[SHARED] = (short) nodes(holders));
+      s.set(m, MARKED, 1);
+    }
     reach(s, "stops, leaving a token with", m, holders);
   }
 
@@ -331,7 +392,7 @@ public final class Identity {
         && (now.get(holder, STANDING) == PROVEN || mistake == Mistake.UNPROVEN_HOLDER)
         && !isFenced(now, m, holder)) {
       step("shows its token to", m, 1 << holder, s -> {
-        s.set(m, GRANTED, 1);
+        s.set(m, GRANTED, bounds.holders() ? s.get(m, GRANTED) | 1 << NODE[holder] : 1);
         if (mistake != Mistake.TOKEN_NOT_SPENT) {
           dropToken(s, holder, NODE[m]);
         }
@@ -348,6 +409,12 @@ public final class Identity {
     if (now.get(m, STANDING) == PROVEN && now.values[STOPS] < bounds.stops) {
       step("stops, leaving a token in the store", m, 0, s -> {
         s.set(m, TOKEN, s.values[STORE + NODE[m]] = ++s.values[STOPS]);
+        if (bounds.storedProxies()) {
+          boolean leads = s.get(m, LEADS) == 1 && logs.get(s.get(m, COMMIT)).term == s.get(m, TERM);
+          s.set(STORED + NODE[m], LOG, s.get(m, leads ? COMMIT : LOG));
+          s.set(STORED + NODE[m], NUMBER, s.get(m, NUMBER));
+          promise(s, m, STORED + NODE[m], s.get(m, TERM));
+        }
         reboot(s, m);
       });
     } else if (token != 0 && now.get(m, STANDING) == UNPROVEN && now.values[STORE + NODE[m]] == token) {
@@ -356,12 +423,34 @@ public final class Identity {
         if (mistake != Mistake.STORE_IS_NOT_SPENT) {
           s.values[STORE + NODE[m]] = 0;
         }
+        if (mistake != Mistake.STORE_PASSES_NOTHING_ON) {
+          s.set(m, TERM, Math.max(s.get(m, TERM), s.get(STORED + NODE[m], TERM)));
+          merge(s, STORED + NODE[m], m);
+        }
       });
     }
   }
 
+  void promise(State s, int m, int proxy, int term) {
+    s.set(proxy, TERM, Math.max(s.get(proxy, TERM), term));
+    for (int node = 0; node < 3; node++) {
+      raiseFence(s, proxy, node, s.get(m, FENCE + node));
+    }
+  }
+
+  /** The node of a proxy in the store, if that votes for m, or witnesses its admission. */
+  int storedProxy(State s, int m, int proxy, int term, boolean voting) {
+    boolean agrees = proxy >= 0 && s.get(proxy, TERM) + (voting ? 1 : 0) <= term && !isFenced(s, m, proxy)
+        && s.get(proxy, NUMBER) >= s.get(m, FENCE + NODE[proxy])
+        && !(voting && isBehind(logOf(s, m), logOf(s, proxy)));
+    return agrees ? 1 << NODE[proxy] : 0;
+  }
+
   /** The stopped voters for which these machines vote for m, or witness its admissions. */
   int proxies(State s, int m, int holders, int term, boolean voting) {
+    if ((s.values[SHARED] & ~nodes(holders)) != 0 && mistake != Mistake.ONE_OF_TWO_HOLDERS_IS_A_PROXY) {
+      return 0;
+    }
     int nodes = 0;
     for (int holder : machines(bounds.proxies() ? holders : 0)) {
       for (int node = 0; node < 3; node++) {
@@ -386,10 +475,10 @@ public final class Identity {
 
   // Raft, with the guard's rules
 
-  void elect(int m, int others) {
+  void elect(int m, int others, int stored) {
     State s = now.copy();
     Log log = logOf(s, m);
-    int term = s.get(m, TERM);
+    int term = Math.max(s.get(m, TERM), stored < 0 ? 0 : s.get(stored, TERM));
     for (int voter : machines(others)) {
       merge(s, voter, m);
     }
@@ -406,8 +495,10 @@ public final class Identity {
       proven |= has(log.voters, voter) && s.get(voter, STANDING) == PROVEN && !behind ? 1 << voter : 0;
       lost += has(log.voters, voter) && s.get(voter, STANDING) == LOST ? 1 : 0;
     }
+    int witnesses = nodes(proven) | proxies(s, m, proven, term + 1, true) | storedProxy(s, m, stored, term + 1, true);
     boolean majority = (s.get(m, STANDING) == PROVEN || bounds.proxies())
-        && vouch(nodes(proven) | proxies(s, m, proven, term + 1, true), others | 1 << m, log);
+        && vouch(witnesses, others | 1 << m, log)
+        && (haveTheSurvivors(s, m, witnesses) || mistake == Mistake.TWO_VERDICTS);
     boolean unanimous = (electorate(s, m) & ~nodes(others | 1 << m)) == 0 && !isMajority(lost, log);
     if (!has(log.voters, m) || ++term > bounds.terms || log.length == bounds.entries
         || !(majority || unanimous)) {
@@ -418,6 +509,9 @@ public final class Identity {
         return;
       }
       prove(s, m);
+    }
+    if (stored >= 0 && mistake != Mistake.STORED_PROXY_FORGETS) {
+      promise(s, m, stored, term);
     }
     int unproven = 0;
     for (int voter : machines(others)) {
@@ -436,6 +530,11 @@ public final class Identity {
   /** The nodes whose votes make an election unanimous. */
   int electorate(State s, int m) {
     Log log = logOf(s, m);
+    int survivors = log.naming.latest;
+    if (survivors != 0
+        && (isNamingCommitted(s, m) || log.naming.earlier == survivors || mistake == Mistake.SURVIVORS_BEFORE_THE_COMMIT)) {
+      return survivors;
+    }
     if (Integer.bitCount(log.voters) % 2 == 1) {
       return log.voters;
     }
@@ -445,6 +544,16 @@ public final class Identity {
         | (mistake == Mistake.LEAVERS_NOT_HEARD ? 0 : leavers);
   }
 
+  boolean isNamingCommitted(State s, int m) {
+    return logs.get(s.get(m, COMMIT)).length >= logOf(s, m).naming.at;
+  }
+
+  boolean haveTheSurvivors(State s, int m, int nodes) {
+    Naming naming = logOf(s, m).naming;
+    boolean free = isNamingCommitted(s, m) || mistake == Mistake.FREE_BEFORE_THE_COMMIT;
+    return ((naming.latest | (free ? 0 : naming.earlier)) & ~nodes) == 0;
+  }
+
   /** A write, or the next step of dropping a voter and taking it back. */
   void append(int m) {
     Log log = logOf(now, m);
@@ -452,6 +561,14 @@ public final class Identity {
       return;
     }
     step("appends a write", m, 0, s -> extend(s, m, log.voters, log.learners));
+    for (int survivors : new int[] {0, 0b011, 0b101, 0b110}) {
+      if (log.naming.count < bounds.namings() && log.voters == 0b111
+          && (survivors == 0 ? log.naming.latest != 0 : has(survivors, m))) {
+        var naming = new Naming(survivors, log.naming.latest, log.length + 1, log.naming.count + 1);
+        step("names as survivors", m, survivors, s -> s.set(m, LOG,
+            intern(new Log(s.get(m, LOG), s.get(m, TERM), log.voters, 0, log.length + 1, log.changes, naming))));
+      }
+    }
     if (log.changes == bounds.changes) {
       return;
     }
@@ -473,7 +590,9 @@ public final class Identity {
     if (!feed(s, m, others, true)) {
       return;
     }
-    if (isMajority(1 + provenVoters(s, m, others), logOf(s, m))) {
+    int quorum = provenVoters(s, m, others) | 1 << NODE[m];
+    if (isMajority(Integer.bitCount(quorum), logOf(s, m))
+        && (haveTheSurvivors(s, m, quorum) || mistake == Mistake.TWO_VERDICTS)) {
       if (!isPrefix(s.values[COMMITTED], s.get(m, LOG))) {
         violation = new Step(path, "lacks a commit, yet has a majority with", m, others);
       }
@@ -497,7 +616,8 @@ public final class Identity {
       if (has(log.voters | log.learners, other)) {
         s.set(other, LOG, s.get(m, LOG));
         // A follower's commit index matters only for changes of members.
-        if (logs.get(s.get(m, COMMIT)).changes > logs.get(s.get(other, COMMIT)).changes) {
+        if (logs.get(s.get(m, COMMIT)).changes > logs.get(s.get(other, COMMIT)).changes
+            || logs.get(s.get(m, COMMIT)).naming.at > logs.get(s.get(other, COMMIT)).naming.at) {
           s.set(other, COMMIT, s.get(m, COMMIT));
         }
       }
@@ -506,7 +626,7 @@ public final class Identity {
   }
 
   /** An admission may stop after its number, or with its fence at some of the members. */
-  void admit(int m, int others) {
+  void admit(int m, int others, int stored) {
     Log log = logOf(now, m);
     for (int newcomer : machines(others)) {
       int witnesses = others & ~(1 << newcomer);
@@ -529,9 +649,14 @@ public final class Identity {
       }
       int proxies = has(log.voters, newcomer) ? proxies(s, m, proven, s.get(m, TERM), false) : 0;
       proxies &= ~(1 << NODE[newcomer]);
+      proxies |= has(log.voters, newcomer) ? storedProxy(s, m, stored, s.get(m, TERM), false) : 0;
+      if (stored >= 0 && mistake != Mistake.STORED_PROXY_FORGETS) {
+        promise(s, m, stored, s.get(m, TERM));
+      }
       boolean ordinary = committed.changes == log.changes
           && ((log.voters | log.learners) & unheard & ~proxies) == 0
-          && vouch(nodes(proven) | proxies, others | 1 << m, log);
+          && vouch(nodes(proven) | proxies, others | 1 << m, log)
+          && haveTheSurvivors(s, m, nodes(proven) | proxies);
       boolean unanimous = (s.get(m, ELECTORS) & 1 << newcomer) != 0 && (electorate(s, m) & unheard) == 0;
       if (ordinary || unanimous) {
         prove(s, newcomer);
@@ -547,11 +672,11 @@ public final class Identity {
   }
 
   int provenVoters(State s, int m, int others) {
-    int count = 0;
+    int nodes = 0;
     for (int other : machines(others)) {
-      count += s.get(other, STANDING) == PROVEN && has(logOf(s, m).voters, other) ? 1 : 0;
+      nodes |= s.get(other, STANDING) == PROVEN && has(logOf(s, m).voters, other) ? 1 << NODE[other] : 0;
     }
-    return count;
+    return nodes;
   }
 
   // Logs and sets
@@ -563,7 +688,10 @@ public final class Identity {
   void extend(State s, int m, int voters, int learners) {
     Log log = logOf(s, m);
     int changes = log.changes + (voters == log.voters && learners == log.learners ? 0 : 1);
-    s.set(m, LOG, intern(new Log(s.get(m, LOG), s.get(m, TERM), voters, learners, log.length + 1, changes)));
+    Naming naming = changes == log.changes || bounds.namings() == 0
+        ? log.naming
+        : new Naming(0, log.naming.latest, log.length + 1, log.naming.count);
+    s.set(m, LOG, intern(new Log(s.get(m, LOG), s.get(m, TERM), voters, learners, log.length + 1, changes, naming)));
   }
 
   int intern(Log log) {

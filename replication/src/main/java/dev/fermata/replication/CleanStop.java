@@ -1,9 +1,12 @@
 package dev.fermata.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Envelope;
+import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
@@ -35,7 +38,7 @@ final class CleanStop {
     DEPOSITING,
     /** Writes the token to the disk. The replica takes no part from here on. */
     LEAVING,
-    /** Makes the token's holder its proxy. */
+    /** Makes the token's keeper its proxy. */
     APPOINTING,
     OVER
   }
@@ -90,6 +93,8 @@ final class CleanStop {
       case DEPOSITING, APPOINTING -> {
         if (late) {
           end();
+        } else if (stored) {
+          appointTheStore();
         } else {
           guard.envelopes.sendNow(
               keeper, phase == Phase.DEPOSITING ? deposit() : appointment(), false);
@@ -131,7 +136,7 @@ final class CleanStop {
     } else if (!storing) {
       storing = true;
       token = host.uniqueNumber();
-      store.deposit(guard.group, token, this::onStored, this::onNotStored);
+      store.deposit(guard.group, token, it -> onStored(it.isPresent()), this::onNotStored);
     }
   }
 
@@ -139,6 +144,7 @@ final class CleanStop {
     if (!taken) {
       onNotStored("another machine of this node wrote there at the same time");
     } else if (phase == Phase.STORING) {
+      storing = false;
       stored = true;
       enter(Phase.PROBING);
     }
@@ -244,7 +250,7 @@ final class CleanStop {
             : keeper + ", for want of " + String.join(", ", missing()) + ",");
     phase = Phase.LEAVING;
     // A proxy would make a replica that is to trust its disk wait for the holder.
-    boolean appoints = !stored && host.settings.trustDiskAfterMillis() == 0;
+    boolean appoints = host.settings.trustDiskAfterMillis() == 0;
     var own = StopTokens.token(keeper, token);
     log.stopWith(appoints ? own.toBuilder().setProxy(Proxy.getDefaultInstance()).build() : own);
     log.whenDurable(appoints ? () -> enter(Phase.APPOINTING) : this::end);
@@ -254,23 +260,44 @@ final class CleanStop {
     return guard.envelopes.answer(answerOf(keeper), log.term()).setTokenStep(step(Kind.DEPOSIT));
   }
 
-  private Envelope.Builder appointment() {
+  private void appointTheStore() {
+    if (storing) {
+      return;
+    }
+    storing = true;
+    Proxy proxy = proxy();
+    Fences fences = log.fences();
+    requireNonNull(host.tokenStore())
+        .appoint(
+            guard.group,
+            token,
+            it ->
+                StoredProxies.promised(
+                    it.toBuilder().setProxy(proxy).build(), proxy.getTerm(), 0, fences),
+            _ -> end(),
+            this::onNotStored);
+  }
+
+  private Proxy proxy() {
     // Only a leader counts its own entries, so those that it has not committed bind nobody.
     Leadership leading = guard.leadership();
     boolean commitsSuffice = leading != null && engine.commit() >= leading.firstIndex;
-    var proxy =
-        Proxy.newBuilder()
-            .setNode(host.self)
-            .setStart(guard.envelopes.start)
-            .setIncarnation(log.incarnation())
-            .setTerm(log.term())
-            .setLast(commitsSuffice ? engine.commit() : log.last())
-            .setLastTerm(log.lastTerm());
+    return Proxy.newBuilder()
+        .setNode(host.self)
+        .setStart(guard.envelopes.start)
+        .setIncarnation(log.incarnation())
+        .setTerm(log.term())
+        .setLast(commitsSuffice ? engine.commit() : log.last())
+        .setLastTerm(log.lastTerm())
+        .build();
+  }
+
+  private Envelope.Builder appointment() {
     return guard
         .envelopes
         .envelope(log.term())
         .setFences(log.fences())
-        .setTokenStep(step(Kind.APPOINT).setProxy(proxy));
+        .setTokenStep(step(Kind.APPOINT).setProxy(proxy()));
   }
 
   private Envelope.Builder message(Kind kind) {
@@ -288,7 +315,9 @@ final class CleanStop {
   }
 
   private void end() {
-    phase = Phase.OVER;
-    done.run();
+    if (phase != Phase.OVER) {
+      phase = Phase.OVER;
+      done.run();
+    }
   }
 }

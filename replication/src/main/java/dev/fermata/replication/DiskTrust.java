@@ -130,12 +130,14 @@ final class DiskTrust {
 
   void trustDisk() {
     guard.get().elections.trustDisk();
-    if (log.incarnation() < log.fenceOf(host.self)) {
+    StopToken token = log.ownToken();
+    boolean storeIsGone =
+        token != null && token.getNode().equals(StopTokens.STORE) && host.tokenStore() == null;
+    // A new incarnation also ends the proxy in a store that turns up again.
+    if (storeIsGone || log.incarnation() < log.fenceOf(host.self)) {
       guard.get().incarnations.renew(log.term());
     }
-    StopToken token = log.ownToken();
-    proveUnless(
-        token != null && (!token.getNode().equals(StopTokens.STORE) || host.tokenStore() != null));
+    proveUnless(token != null && !storeIsGone);
   }
 
   /** Whether this disk is trusted, and counts as soon as the keeper of its token has answered. */

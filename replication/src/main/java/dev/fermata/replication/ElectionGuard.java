@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * until they are enough to elect it.
  *
  * <p>Invariant: a candidate wins only with a majority's votes, among which the proven voters and
- * their proxies are enough as {@linkplain Quorums witnesses}; or if every voter has voted for it.
+ * their proxies are enough as {@linkplain Quorums witnesses}; or if the vote is unanimous.
  * Pre-voting is from Ongaro's dissertation on Raft.
  */
 final class ElectionGuard {
@@ -56,6 +56,7 @@ final class ElectionGuard {
   private final Set<String> inDoubt = new LinkedHashSet<>();
 
   private @Nullable RaftMessage campaign;
+  private long beganAt;
   private long askedAt;
 
   /**
@@ -128,6 +129,7 @@ final class ElectionGuard {
     campaignRound =
         again ? Math.min(campaignRound, guard.envelopes.round()) : guard.envelopes.round();
     campaign = request;
+    beganAt = host.now();
     granted.clear();
     grantingNonVoters.clear();
     campaigns++;
@@ -142,7 +144,7 @@ final class ElectionGuard {
 
   /** The members whose votes make an election unanimous, including this replica. */
   Stream<String> unanimityMembers() {
-    return Stream.concat(engine.voters().stream(), nonVotersToHear());
+    return Stream.concat(guard.quorums.votersForUnanimity().stream(), nonVotersToHear());
   }
 
   private Stream<String> nonVotersToHear() {
@@ -179,7 +181,16 @@ final class ElectionGuard {
     return engine.voters().size() % 2 == 0 && !isTrusted();
   }
 
-  void tick() {
+  /**
+   * Whether this candidate's election is held open, since a store may be slower than its timeout.
+   */
+  boolean awaitsTheStore() {
+    return campaign instanceof VoteRequest
+        && host.now() - beganAt < host.timings.raft().tokenStoreMillis
+        && guard.stopTokens.stored.isAnswerDue();
+  }
+
+  void tick(boolean storeHasAnswered) {
     var request = campaign;
     if (request == null) {
       return;
@@ -187,6 +198,8 @@ final class ElectionGuard {
     int from = request.getTerm() - (request instanceof PreVoteRequest ? 1 : 0);
     if (engine.leader() != null || from != log.term()) {
       campaign = null;
+    } else if (storeHasAnswered && campaignRound != Long.MAX_VALUE) {
+      countVotes(request instanceof VoteRequest);
     } else if (host.now() - askedAt >= host.timings.raft().resendMillis && log.isTermDurable()) {
       List.copyOf(unanswered).forEach(voter -> ask(voter, request));
     }
@@ -200,7 +213,7 @@ final class ElectionGuard {
       return;
     }
     Candidacy candidacy = binding ? request.getVoteRequest() : request.getPreVoteRequest();
-    if (predatesTombstone(candidacy)) {
+    if (predatesTombstone(candidacy) || (!binding && awaitsTheStore())) {
       return;
     }
     if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
@@ -300,14 +313,26 @@ final class ElectionGuard {
     } else {
       grantingNonVoters.add(voter);
     }
+    countVotes(vote.hasVote());
+  }
+
+  private void countVotes(boolean binding) {
     if (host.enforces(Rule.FENCED_VOTES_ARE_DISCARDED)) {
       granted.entrySet().removeIf(it -> guard.incarnations.isFenced(it.getKey(), it.getValue()));
     }
-    if (isWitnessed(vote.hasVote()) || (isUnanimous() && !isMostlyLost())) {
+    if (isWitnessed(binding) || (isUnanimous() && !isMostlyLost())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     } else if (hasMajority()) {
-      guard.quorums.seekVerdictFor(provenVoters(vote.hasVote()));
+      Set<String> proven = provenVoters(binding);
+      guard.quorums.seekVerdictFor(proven, this::hasGranted);
+      engine.voters().stream()
+          .filter(voter -> !hasGranted(voter) && !proven.contains(voter))
+          .forEach(voter -> guard.stopTokens.stored.askForVote(voter, binding));
     }
+  }
+
+  private boolean hasGranted(String voter) {
+    return voter.equals(host.self) || granted.containsKey(voter);
   }
 
   private void deliver(String voter, Envelope vote, boolean isGranted) {
@@ -334,6 +359,7 @@ final class ElectionGuard {
   private Set<String> provenVoters(boolean binding) {
     var proven = new LinkedHashSet<String>();
     var proxies = new ArrayList<>(guard.stopTokens.held.proxies());
+    proxies.addAll(guard.stopTokens.stored.voting(binding));
     if (log.isProven()) {
       proven.add(host.self);
     }
@@ -384,7 +410,7 @@ final class ElectionGuard {
   /** The members that a unanimous vote needs and that have not granted the latest request. */
   List<String> missingVoters() {
     return unanimityMembers()
-        .filter(voter -> !voter.equals(host.self) && !granted.containsKey(voter))
+        .filter(voter -> !hasGranted(voter))
         .filter(other -> !grantingNonVoters.contains(other))
         .toList();
   }

@@ -164,11 +164,7 @@ final class Guard implements Engine.Listener {
 
   void receive(String from, Envelope envelope) {
     incarnations.mergeFences(envelope);
-    if (incarnations.retireIfSuperseded()) {
-      owner.onSuperseded();
-      return;
-    }
-    if (envelope.hasSuperseded() || incarnations.refuses(from, envelope)) {
+    if (retireIfSuperseded() || envelope.hasSuperseded() || incarnations.refuses(from, envelope)) {
       return;
     }
     stopTokens.held.onHeardFrom(from, envelope.getStart());
@@ -206,15 +202,30 @@ final class Guard implements Engine.Listener {
     handling = Envelope.getDefaultInstance();
   }
 
+  /** Returns whether a later incarnation is known, and this guard has therefore been replaced. */
+  boolean retireIfSuperseded() {
+    boolean superseded = incarnations.retireIfSuperseded();
+    if (superseded) {
+      owner.onSuperseded();
+    }
+    return superseded;
+  }
+
   private void onAppend(String leader, int term, Append append) {
     wantedAbove = append.hasWantedAbove() ? append.getWantedAbove() : Long.MAX_VALUE;
     engine.deliver(RaftMessages.append(leader, term, append));
   }
 
   void tick() {
-    engine.tick();
+    boolean storeHasAnswered = stopTokens.stored.takeAnswers();
+    if (storeHasAnswered && retireIfSuperseded()) {
+      return;
+    }
+    if (!elections.awaitsTheStore()) {
+      engine.tick();
+    }
     hasCaughtUp &= engine.leader() != null;
-    elections.tick();
+    elections.tick(storeHasAnswered);
     Leadership leading = leadership();
     if (leading != null) {
       leading.tick();

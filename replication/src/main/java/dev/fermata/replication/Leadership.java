@@ -1,5 +1,8 @@
 package dev.fermata.replication;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
+
 import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
@@ -146,12 +149,41 @@ final class Leadership {
     if (log.areFencesDurable()) {
       recordProxies(guard.stopTokens.held.proxies(), guard.envelopes.round());
     }
+    turnToTheStore();
     boolean lostQuorum =
         guard.quorums.reachedByWitnesses(byVoter(Long.MAX_VALUE, f -> f.countedAt))
                 < host.now() - host.timings.raft().leaderTimeoutMillis
             && host.enforces(Rule.LEADER_NEEDS_PROVEN_MAJORITY);
     if (lostQuorum || (log.isStalled() && !engine.isLoneVoter())) {
       endTerm();
+    }
+  }
+
+  /**
+   * Asks for the proxies of silent voters while another waits for its admission. A proxy commits
+   * nothing, so an absentee that it has helped to admit may then need a verdict.
+   */
+  private void turnToTheStore() {
+    if (host.tokenStore() == null) {
+      return;
+    }
+    var voters =
+        engine.voters().stream().filter(not(host.self::equals)).map(this::follower).toList();
+    var up = voters.stream().filter(voter -> voter.isUp(host)).toList();
+    for (FollowerProgress waiting : up) {
+      Admission admission = waiting.admission;
+      if (!waiting.proven && admission != null) {
+        voters.stream()
+            .filter(not(up::contains))
+            .forEach(
+                it ->
+                    guard.stopTokens.stored.askToWitness(
+                        it.name, admission.round, this::recordProxy));
+      }
+    }
+    if (voters.stream().anyMatch(voter -> voter.proxyRound > 0 && !up.contains(voter))) {
+      var proven = up.stream().filter(voter -> voter.proven).map(voter -> voter.name);
+      guard.quorums.seekToCommitWith(Stream.concat(Stream.of(host.self), proven).collect(toSet()));
     }
   }
 
@@ -252,12 +284,14 @@ final class Leadership {
 
   /** Notes that stopped voters have answered this round, through the holder of their tokens. */
   private void recordProxies(List<Proxy> proxies, long round) {
-    for (Proxy proxy : proxies) {
-      if (guard.stopTokens.held.counts(proxy) && proxy.getTerm() <= term) {
-        FollowerProgress stopped = follower(proxy.getNode());
-        stopped.proxyRound = Math.max(stopped.proxyRound, round);
-        stopped.countedAt = host.now();
-      }
+    proxies.forEach(proxy -> recordProxy(proxy, round));
+  }
+
+  private void recordProxy(Proxy proxy, long round) {
+    if (guard.stopTokens.held.counts(proxy) && proxy.getTerm() <= term) {
+      FollowerProgress stopped = follower(proxy.getNode());
+      stopped.proxyRound = Math.max(stopped.proxyRound, round);
+      stopped.countedAt = host.now();
     }
   }
 
@@ -353,10 +387,13 @@ final class Leadership {
     return guard.toldToTakeOverIn == term - 1;
   }
 
-  /** Where a silent voter will be dropped, that is awaited: only then can the others reboot. */
+  /**
+   * Where a silent voter will be dropped or left out, that is awaited: only then can the others
+   * reboot.
+   */
   boolean areVotersProvenExcept(List<String> lost) {
     boolean drops = engine.voters().size() == 3 && host.settings.trustDiskAfterMillis() == 0;
-    List<String> excused = drops ? List.of() : lost;
+    List<String> excused = drops ? lost.stream().filter(guard.quorums::isAbsentee).toList() : lost;
     return engine.voters().stream()
         .allMatch(
             name -> name.equals(host.self) || excused.contains(name) || follower(name).proven);

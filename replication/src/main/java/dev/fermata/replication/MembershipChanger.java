@@ -70,8 +70,8 @@ final class MembershipChanger {
 
   /**
    * Allows an absent voter to be dropped, so that the other two can prove each other after a
-   * reboot; or in a group of five, survivors to be named. Does nothing if disks are trusted without
-   * proof, since a reboot then needs no help.
+   * reboot; or, with a token store, survivors to be named. Does nothing if disks are trusted
+   * without proof, since a reboot then needs no help.
    */
   void dropAbsent(String voter) {
     if (host.settings.trustDiskAfterMillis() == 0) {
@@ -185,40 +185,47 @@ final class MembershipChanger {
         learners());
   }
 
-  /** Names the three that are left of five, or ends that, and returns whether it did either. */
+  /** Names the bare majority that is left, or ends that, and returns whether it did either. */
   private boolean changeSurvivors() {
     if (hasAbsenteeReturned()) {
       LOG.info("Group {}: a voter has returned, so any majority is a quorum again", guard.group);
       appendSurvivors(Survivors.newBuilder().setId(host.uniqueNumber()));
       return true;
     }
-    if (guard.quorums.isNamingJudged()) {
-      // Named anew, the same three leave both verdicts open for the next failure.
-      return nameSurvivors(guard.quorums.survivors().getVotersList());
+    Survivors named = guard.quorums.survivors();
+    // Any candidate may have asked for a verdict. A new naming leaves both open again.
+    if (named.getVotersCount() > 0
+        && (named.getIndex() < leadership.firstIndex || guard.quorums.isNamingJudged())) {
+      return nameSurvivors(named.getVotersList());
     }
     if (absent == null
         || host.tokenStore() == null
-        || engine.voters().size() != 5
-        || guard.quorums.survivors().getVotersCount() > 0) {
+        || (engine.voters().size() != 3 && engine.voters().size() != 5)
+        || named.getVotersCount() > 0) {
       return false;
     }
     List<String> gone =
-        engine.voters().stream().filter(it -> !it.equals(host.self) && isLongGone(it)).toList();
+        engine.voters().stream().filter(it -> !it.equals(host.self) && hasStayedAway(it)).toList();
     var left = engine.voters().stream().filter(voter -> !gone.contains(voter)).toList();
-    if (gone.size() != 2
+    if (left.size() != engine.majority()
         || !gone.contains(absent)
         || !haveJustAnswered(left.stream())
         || !nameSurvivors(left)) {
       return false;
     }
     LOG.warn(
-        "Group {}: {} have stayed away. Until one is back, a quorum takes two of {}, so that the"
-            + " third can reboot",
+        "Group {}: {} have stayed away. Until one is back, a quorum takes two of {}, so that one"
+            + " of those can reboot",
         guard.group,
         gone,
         left);
     host.count(ReplicaEvent.SURVIVORS_NAMED);
     return true;
+  }
+
+  /** A group of three has only one absentee, for whose time away its caller vouches. */
+  private boolean hasStayedAway(String voter) {
+    return engine.voters().size() == 3 ? isGone(voter) : isLongGone(voter);
   }
 
   /** It must be proven, since until then the group may need two survivors alone to admit it. */
@@ -347,9 +354,11 @@ final class MembershipChanger {
         || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
   }
 
+  /** Serves where no survivors can be named. Unlike an absentee, the dropped cannot stand in. */
   private Optional<Step> dropAbsentVoter() {
     String voter = absent;
     if (voter == null
+        || guard.quorums.verdicts.areAvailable()
         || host.now() < restoringUntil
         || target.size() != 3
         || engine.voters().size() != 3

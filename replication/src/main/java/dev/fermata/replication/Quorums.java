@@ -8,6 +8,7 @@ import dev.fermata.replication.schema.Survivors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -21,8 +22,11 @@ import java.util.stream.Stream;
  * third can reboot. If it is void, one survivor can go on with the two that were away. A commit
  * takes three disks either way. Compare Raft's joint consensus, and Flexible Paxos.
  *
+ * <p>In the same way a group of three names two survivors. A quorum needs both. If that is upheld,
+ * their two votes are unanimous. If it is void, either can go on with the third.
+ *
  * <p>Invariant: any witnesses share a voter with every quorum, and with all other witnesses. The
- * model is journal/experiments/model/Survivors.java.
+ * models are Survivors.java and Identity.java in journal/experiments/model.
  */
 final class Quorums {
   /**
@@ -30,7 +34,16 @@ final class Quorums {
    *
    * @param earlier those before that entry, which still bind until it is committed
    */
-  private record Rules(Survivors latest, Survivors earlier, boolean committed) {}
+  private record Rules(Survivors latest, Survivors earlier, boolean committed) {
+    Stream<Survivors> namings() {
+      return committed ? Stream.of(latest) : Stream.of(latest, earlier);
+    }
+
+    boolean nameOnePair() {
+      return latest.getVotersCount() == 2
+          && (committed || earlier.getVotersList().equals(latest.getVotersList()));
+    }
+  }
 
   private static final Survivors NONE = Survivors.getDefaultInstance();
   private static final Rules PLAIN = new Rules(NONE, NONE, true);
@@ -86,17 +99,33 @@ final class Quorums {
         || !guard.host.enforces(Rule.ABSENTEES_NEED_TWO_SURVIVORS);
   }
 
-  /** Asks for the verdict that would make these voters witnesses, if any would. */
-  void seekVerdictFor(Set<String> voters) {
+  /** Two survivors of three are as good as a group of two, once their naming is upheld. */
+  List<String> votersForUnanimity() {
     Rules rules = rules();
+    return rules.nameOnePair() && rules.namings().allMatch(it -> verdicts.on(it) == Verdict.UPHELD)
+        ? rules.latest.getVotersList()
+        : guard.engine.voters();
+  }
+
+  /** Asks for the verdict that would elect a candidate with these votes, if any would. */
+  void seekVerdictFor(Set<String> proven, Predicate<String> hasVoted) {
+    Rules rules = rules();
+    if (proven.size() >= guard.engine.majority()) {
+      seekToCommitWith(proven);
+    } else if (rules.nameOnePair()
+        ? rules.latest.getVotersList().stream().allMatch(hasVoted)
+        : rules.committed && rules.latest.getVotersCount() > 0 && allows(rules.latest, proven)) {
+      rules.namings().forEach(naming -> verdicts.seek(naming, Verdict.UPHELD));
+    }
+  }
+
+  /** Asks for the verdict that would make these proven voters a quorum, if any would. */
+  void seekToCommitWith(Set<String> voters) {
     if (voters.size() >= guard.engine.majority()) {
-      Stream.of(rules.latest, rules.earlier)
+      rules()
+          .namings()
           .filter(naming -> !allows(naming, voters))
           .forEach(naming -> verdicts.seek(naming, Verdict.VOID));
-    } else if (rules.committed
-        && rules.latest.getVotersCount() > 0
-        && allows(rules.latest, voters)) {
-      verdicts.seek(rules.latest, Verdict.UPHELD);
     }
   }
 
@@ -116,7 +145,7 @@ final class Quorums {
 
   /** A leader appends such an entry only to a committed log, so just the last two can matter. */
   private Rules rules() {
-    if (guard.engine.voters().size() < 4) {
+    if (guard.engine.voters().size() < 3) {
       return PLAIN;
     }
     Point applied = guard.owner.applied();

@@ -6,9 +6,11 @@ import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.schema.StopToken;
+import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +32,10 @@ final class StopTokens {
   /** Stands for the {@link TokenStore} where a token names its keeper. */
   static final String STORE = "";
 
+  private record Confirmation(StopToken token, StoredProxy promised) {}
+
   final HeldTokens held;
+  final StoredProxies stored;
 
   private final Guard guard;
   private final Host host;
@@ -42,11 +47,17 @@ final class StopTokens {
   private @Nullable Kind holdersRefusal;
   private String storeTrouble = "";
 
+  /**
+   * The store's answer waits for a tick, which a guard that is stopped or replaced does not get.
+   */
+  private @Nullable Confirmation confirmation;
+
   StopTokens(Guard guard) {
     this.guard = guard;
     host = guard.host;
     log = guard.log;
     held = new HeldTokens(guard);
+    stored = new StoredProxies(guard);
   }
 
   /** Leaves a token if one may be needed, and calls back when the process may end. */
@@ -76,6 +87,10 @@ final class StopTokens {
   }
 
   void tick() {
+    if (confirmation != null && stop == null) {
+      onStoreConfirmed(confirmation);
+      return;
+    }
     if (host.now() - sentAt < host.timings.raft().resendMillis) {
       return;
     }
@@ -137,7 +152,6 @@ final class StopTokens {
       log.setTerm(answer.getTerm(), holder);
     }
     prove(holder);
-    guard.owner.restartEngine();
   }
 
   private boolean isTrusted() {
@@ -150,7 +164,7 @@ final class StopTokens {
       return;
     }
     asksStoreAt = Long.MAX_VALUE;
-    Consumer<Boolean> then = confirmed -> onStoreAnswer(own, confirmed);
+    Consumer<Optional<StoredProxy>> then = promised -> onStoreAnswer(own, promised);
     if (isTrusted()) {
       // A token that is on no disk takes the place of whichever the store has.
       store.deposit(guard.group, host.uniqueNumber(), then, this::noteStoreTrouble);
@@ -160,12 +174,28 @@ final class StopTokens {
     }
   }
 
-  private void onStoreAnswer(StopToken own, boolean confirmed) {
+  private void onStoreAnswer(StopToken own, Optional<StoredProxy> promised) {
     asksStoreAt = host.now();
-    if (!confirmed) {
+    if (promised.isEmpty()) {
       // It is asked again, since a folder that is not mounted yet looks like an empty store.
       noteStoreTrouble("it does not have that token");
-    } else if (own.equals(log.ownToken())) {
+    } else {
+      confirmation = new Confirmation(own, promised.get());
+    }
+  }
+
+  private void onStoreConfirmed(Confirmation confirmed) {
+    confirmation = null;
+    if (!confirmed.token.equals(log.ownToken())) {
+      return;
+    }
+    if (host.enforces(Rule.REDEEMER_FOLLOWS_THE_STORE)) {
+      confirmed.promised.getFences().getLowestMap().forEach(log::raiseFence);
+      if (confirmed.promised.getTerm() >= log.term()) {
+        log.setTerm(confirmed.promised.getTerm(), host.self);
+      }
+    }
+    if (!guard.retireIfSuperseded()) {
       prove("the token store");
     }
   }
@@ -190,6 +220,7 @@ final class StopTokens {
     } else {
       log.proveByToken();
     }
+    guard.owner.restartEngine();
   }
 
   static StopToken token(String node, long value) {

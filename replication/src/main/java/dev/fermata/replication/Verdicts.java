@@ -25,6 +25,7 @@ final class Verdicts {
   private boolean warned;
   private OptionalLong registered = OptionalLong.empty();
   private long registersAt;
+  private boolean refusesNamings;
 
   Verdicts(Host host, int group) {
     this.host = host;
@@ -33,6 +34,11 @@ final class Verdicts {
 
   @Nullable Verdict on(Survivors naming) {
     return known.get(naming.getId());
+  }
+
+  /** Whether there is a store, and it did not fail when it was last asked to register a naming. */
+  boolean areAvailable() {
+    return host.tokenStore() != null && !refusesNamings;
   }
 
   /** An id for a new naming, if the store has one registered. Otherwise it is asked for that. */
@@ -49,8 +55,12 @@ final class Verdicts {
           () -> {
             registered = OptionalLong.of(id);
             registersAt = 0;
+            refusesNamings = false;
           },
-          _ -> registersAt = host.now() + host.timings.raft().leaderTimeoutMillis);
+          _ -> {
+            registersAt = host.now() + host.timings.raft().leaderTimeoutMillis;
+            refusesNamings = true;
+          });
     }
     return taken;
   }

@@ -105,7 +105,12 @@ final class WaitReason {
           .formatted(String.join(" and ", guard.engine.voters()));
     }
     List<String> survivors = guard.quorums.survivors().getVotersList();
-    if (!survivors.isEmpty()) {
+    List<String> awaited = guard.elections.votersAwaitedForProof();
+    if (survivors.size() == 2 && awaited.stream().noneMatch(survivors::contains)) {
+      return "a voter stayed away, so a leader takes both of %s, proven or with the token store; or any two proven replicas and the token store; or all three"
+          .formatted(String.join(" and ", survivors));
+    }
+    if (survivors.size() > 2) {
       return "two voters stayed away, so a leader takes three proven replicas, two of them among %s; or either of these and the token store; or all five"
           .formatted(String.join(", ", survivors));
     }
@@ -114,7 +119,6 @@ final class WaitReason {
       return "the group was replacing a voter, and half of its four are down or have lost data. It needs %s. If one is gone for good, start a blank node under its id"
           .formatted(String.join(" and ", needed));
     }
-    List<String> awaited = guard.elections.votersAwaitedForProof();
     if (!awaited.isEmpty()) {
       return "a majority is up, but too few can prove that their disks are current; no vote yet from %s. Bring each back, or start a blank node under the id of one that is gone for good"
           .formatted(String.join(", ", awaited));

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority is stopped cleanly, and only some return, on machines without their marks. */
 class EvictionTest {
@@ -95,16 +96,76 @@ class EvictionTest {
     assertThat(s.writeOn(other)).as("after they stopped in turn").isTrue();
   }
 
-  @Test
-  void thatIncludesAVoterThatHadBeenDropped() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatIncludesAVoterThatHadBeenDropped(boolean onlyLeftOut) {
     s = Script.withStore(3);
     s.stopCleanly(s.c);
+    s.store.reachable = onlyLeftOut;
     s.dropAbsent(s.a, s.c);
+    assertThat(s.a.report().voters()).hasSize(onlyLeftOut ? 3 : 2);
+    s.store.reachable = true;
     s.a.stopCleanly(MemoryDisk::crash);
     s.stopCleanly(s.b);
     s.runFor(3000);
     bringBack("BC");
     assertThat(s.writeOn("BC")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C,B,20", "A,B,20", "B,A,20", "C,B,900", "A,C,900"})
+  void theStoreSpeaksForOneThatHasStopped(String crashing, String stopping, int delayMillis) {
+    s = Script.withStore(3);
+    s.keepWriting(10);
+    s.store.maxDelayMillis = delayMillis;
+    s.server(crashing).stop(MemoryDisk::cutPower);
+    stopInTurn(stopping);
+    bringBack(crashing);
+    s.runFor(10_000);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,C,AB", "5,DE,ABC"})
+  void itAlsoDoesThroughLaterPowerCutsAndLostDisks(int size, String stopping, String staying) {
+    s = Script.withStore(size);
+    stopInTurn(stopping);
+    for (String name : Script.names(staying)) {
+      s.server(name).restart(MemoryDisk::cutPower);
+      assertThat(s.writeOn(staying)).as("after %s's power cut", name).isTrue();
+      s.server(name).replaceMachine(Image.EMPTY);
+      assertThat(s.writeOn(staying)).as("after %s lost its disk", name).isTrue();
+    }
+  }
+
+  @Test
+  void itElectsNobodyWhoLacksWhatTheStoppedOneHad() {
+    s = Script.withStore(3);
+    s.connect("AB");
+    assertThat(s.write(s.a)).isTrue();
+    s.b.stop(MemoryDisk::wipe);
+    s.stopCleanly(s.a);
+    s.connectAll();
+    s.b.start(false);
+    assertThat(s.writeOn("BC")).isFalse();
+
+    bringBack("A");
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void itsVoteEndsWithTheToken() {
+    s = Script.withStore(3);
+    s.stopCleanly(s.b);
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AC")).isTrue();
+    s.connect("BC");
+    bringBack("B");
+    assertThat(s.writeOn("BC")).isTrue();
+
+    s.connect("AC");
+    s.c.restart(MemoryDisk::wipe);
+    assertThat(s.writeOn("AC")).isFalse();
   }
 
   @Test

@@ -38,7 +38,7 @@ final class EvictionWalk extends World {
   /** With spares, the group is also moved from one server to another. */
   EvictionWalk(long seed, int size, int spares, Settings settings) {
     super(seed, size, spares, settings);
-    store = random.nextInt(size) > 1 ? new SlowStore(this) : null;
+    store = random.nextInt(5) > 1 ? new SlowStore(this) : null;
   }
 
   Set<String> run() {

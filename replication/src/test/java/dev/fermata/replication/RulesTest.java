@@ -67,6 +67,8 @@ class RulesTest {
       case PROXY_IS_FENCED -> new Scenario(5, RulesTest::holderMissesAReturn, "lost write");
       case REDEEMER_FOLLOWS_ITS_PROXY ->
           new Scenario(3, RulesTest::redeemerMeetsOldMachine, "lost write");
+      case REDEEMER_FOLLOWS_THE_STORE ->
+          new Scenario(3, RulesTest::redeemerAtTheStoreMeetsOldMachine, "lost write");
       case ABSENTEES_NEED_TWO_SURVIVORS ->
           new Scenario(5, RulesTest::absenteesMeetOldMachine, "term led twice");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
@@ -273,6 +275,11 @@ class RulesTest {
     s.connect("BC");
     s.c.moveTo(old);
     s.writeOn("BC");
+  }
+
+  private static void redeemerAtTheStoreMeetsOldMachine(Script s) {
+    s.addStore();
+    redeemerMeetsOldMachine(s);
   }
 
   /** A and C elect a leader with B's new machine, and D and E another with its old one. */

@@ -45,6 +45,8 @@ public enum Rule {
   PROXY_IS_FENCED,
   /** A replica gets its holder's term and fences with its token, since its proxy promised those. */
   REDEEMER_FOLLOWS_ITS_PROXY,
+  /** The same for a token in the store, with what its proxy has promised there. */
+  REDEEMER_FOLLOWS_THE_STORE,
   /**
    * One survivor and two absentees elect nobody, since the other two may have replaced that one.
    */

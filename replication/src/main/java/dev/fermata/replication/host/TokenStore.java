@@ -1,18 +1,26 @@
 package dev.fermata.replication.host;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
+import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.Survivors;
-import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one node's stop tokens in an object store, which can confirm them when no peer can. Each
- * replica has one object. The store also settles, once, whether a naming of survivors holds.
+ * replica has one object, which also holds its proxy. The store also settles, once, whether a
+ * naming of survivors holds.
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
  * a write that arrives late cannot bring back a token that has been spent.
@@ -23,6 +31,32 @@ public final class TokenStore {
     UPHELD,
     /** Any majority is a quorum, so two survivors are not enough as witnesses. */
     VOID
+  }
+
+  /** A replica's object: a line of text, which earlier releases wrote alone, and then its proxy. */
+  private record Token(String line, StoredProxy stored) {
+    static Token parse(byte @Nullable [] content) {
+      var bytes = content == null ? ByteString.EMPTY : ByteString.copyFrom(content);
+      int end = bytes.toString(ISO_8859_1).indexOf('\n') + 1;
+      try {
+        String line = bytes.substring(0, end).toStringUtf8().strip();
+        return new Token(line, StoredProxy.parseFrom(bytes.substring(end)));
+      } catch (InvalidProtocolBufferException e) {
+        throw new ObjectStore.Unavailable("a token in it is damaged", e);
+      }
+    }
+
+    byte[] bytes() {
+      return ByteString.copyFromUtf8(line + "\n").concat(stored.toByteString()).toByteArray();
+    }
+
+    Token with(UnaryOperator<StoredProxy> change) {
+      return new Token(line, change.apply(stored));
+    }
+
+    Token endedBy(String nextLine) {
+      return new Token(nextLine, stored.toBuilder().clearProxy().build());
+    }
   }
 
   private final ObjectStores stores;
@@ -45,21 +79,75 @@ public final class TokenStore {
     stores.use(url, store -> store.get("tokens/probe") != null, _ -> {}, failed);
   }
 
-  /** Replaces the replica's earlier token, and says whether it did. Try each token only once. */
-  public void deposit(int group, long token, Consumer<Boolean> then, Consumer<String> failed) {
-    String name = nameOf(group);
+  /**
+   * Replaces the replica's earlier token, and ends its proxy. If it did, it calls back with what
+   * that has promised. Try each token only once.
+   */
+  public void deposit(
+      int group, long token, Consumer<Optional<StoredProxy>> then, Consumer<String> failed) {
+    String name = nameOf(group, node);
     stores.use(url, store -> replace(store, name, left(token)), then, failed);
   }
 
-  /** Spends a token on one start, and says whether that start has it. May be repeated. */
+  /**
+   * Spends a token on one start, and ends its proxy. If that start has the token, it calls back
+   * with what the proxy has promised. May be repeated.
+   */
   public void redeem(
-      int group, long token, long start, Consumer<Boolean> then, Consumer<String> failed) {
-    String name = nameOf(group);
-    byte[] spent = ("token " + token + " was spent on start " + start + "\n").getBytes(UTF_8);
+      int group,
+      long token,
+      long start,
+      Consumer<Optional<StoredProxy>> then,
+      Consumer<String> failed) {
+    String spent = "token " + token + " was spent on start " + start;
+    Predicate<Token> isOurs = it -> it.line.equals(left(token)) || it.line.equals(spent);
+    change(nameOf(group, node), isOurs, it -> it.endedBy(spent), then, failed);
+  }
+
+  /** Gives this node's token its proxy, unless it has been spent or replaced. */
+  public void appoint(
+      int group,
+      long token,
+      UnaryOperator<StoredProxy> change,
+      Consumer<Optional<StoredProxy>> then,
+      Consumer<String> failed) {
+    change(
+        nameOf(group, node),
+        it -> it.line.equals(left(token)),
+        it -> it.with(change),
+        then,
+        failed);
+  }
+
+  /** Changes a stopped voter's proxy, if it has one, and calls back with the result. */
+  public void changeProxy(
+      int group,
+      String voter,
+      UnaryOperator<StoredProxy> change,
+      Consumer<Optional<StoredProxy>> then,
+      Consumer<String> failed) {
+    change(nameOf(group, voter), it -> it.stored.hasProxy(), it -> it.with(change), then, failed);
+  }
+
+  /** The result is empty if the token does not meet the condition, or another write came first. */
+  private void change(
+      String name,
+      Predicate<Token> condition,
+      UnaryOperator<Token> change,
+      Consumer<Optional<StoredProxy>> then,
+      Consumer<String> failed) {
     stores.use(
         url,
-        store ->
-            store.compareAndSet(name, left(token), spent) || Arrays.equals(store.get(name), spent),
+        store -> {
+          byte[] earlier = store.get(name);
+          Token token = Token.parse(earlier);
+          if (earlier == null || !condition.test(token)) {
+            return Optional.empty();
+          }
+          Token next = change.apply(token);
+          boolean holds = next.equals(token) || store.compareAndSet(name, earlier, next.bytes());
+          return holds ? Optional.of(next.stored) : Optional.empty();
+        },
         then,
         failed);
   }
@@ -98,12 +186,14 @@ public final class TokenStore {
         failed);
   }
 
-  private static boolean replace(ObjectStore store, String name, byte[] content) {
+  private static Optional<StoredProxy> replace(ObjectStore store, String name, String line) {
     byte[] earlier = store.get(name);
+    Token next = Token.parse(earlier).endedBy(line);
+    byte[] content = next.bytes();
     boolean replaced =
         earlier == null ? store.create(name, content) : store.compareAndSet(name, earlier, content);
     requireRefusal(store, name, content);
-    return replaced;
+    return replaced ? Optional.of(next.stored) : Optional.empty();
   }
 
   /** Creates an object that exists, since some services accept a write whatever its condition. */
@@ -113,16 +203,16 @@ public final class TokenStore {
     }
   }
 
-  private static byte[] left(long token) {
-    return ("token " + token + " is valid\n").getBytes(UTF_8);
+  private static String left(long token) {
+    return "token " + token + " is valid";
   }
 
   private String registrationOf(int group, long naming) {
     return folderOf(group) + "naming-" + naming;
   }
 
-  private String nameOf(int group) {
-    return folderOf(group) + "node-" + node;
+  private String nameOf(int group, String owner) {
+    return folderOf(group) + "node-" + owner;
   }
 
   private String folderOf(int group) {

@@ -50,7 +50,6 @@ class EvictionsTest {
   }
 
   @Test
-  @KnownBug(number = 1107, failsWith = "too few can prove")
   void withATokenStoreOneLosesPowerAndReturnsAfterAnotherIsEvicted() {
     var fleet = withTokenStore(3);
     var load = new Load(fleet);
@@ -59,6 +58,19 @@ class EvictionsTest {
     fleet.evict("n2");
 
     expectServiceWith(fleet, load, "n3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n2", "n3"})
+  void withATokenStoreEitherOfTwoThatFailedLongApartMayReturn(String returning) {
+    var fleet = withTokenStore(3);
+    var load = new Load(fleet);
+    fleet.kill("n3");
+    fleet.scheduler.runFor(35_000);
+    fleet.kill("n2");
+    fleet.machines.get("n2").disk.cutPower();
+
+    expectServiceWith(fleet, load, returning);
   }
 
   /** Had n3 been killed, it would have its mark. One of n4 and n5 holds its token. */

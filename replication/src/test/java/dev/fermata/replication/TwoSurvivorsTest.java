@@ -1,0 +1,84 @@
+package dev.fermata.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.replication.memory.MemoryDisk;
+import dev.fermata.replication.memory.MemoryDisk.Image;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group of three with a token store has been without C for a while. */
+class TwoSurvivorsTest {
+  private final Script s = Script.withStore(3);
+
+  @BeforeEach
+  void loseC() {
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    assertThat(s.write(s.a)).isTrue();
+  }
+
+  @AfterEach
+  void nothingWasLost() {
+    assertThat(s.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void itStandsInForEitherOfTheOthers(String lost) {
+    s.server(lost).stop(MemoryDisk::wipe);
+    s.c.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
+  void itStillDoesAfterTheOthersHaveGoneOnThroughPowerCutsAndLostDisks() {
+    for (String names : new String[] {"A", "B", "AB"}) {
+      Script.names(names).forEach(name -> s.server(name).restart(MemoryDisk::cutPower));
+      assertThat(s.writeOn("AB")).as("a write after the power cut of %s", names).isTrue();
+    }
+    s.a.replaceMachine(Image.EMPTY);
+    assertThat(s.writeOn("AB")).isTrue();
+
+    itStandsInForEitherOfTheOthers("B");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterACleanStopOfAnotherItMayHaveRebooted(boolean storeTakesTheToken) {
+    s.store.reachable = storeTakesTheToken;
+    s.stopCleanly(s.b);
+    s.store.reachable = true;
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AC")).isTrue();
+  }
+
+  @Test
+  void theSurvivorsWaitIfOneMayHaveForgottenWhatItCommittedWithTheAbsentee() {
+    Image old = s.a.disk.image();
+    s.connect("AC");
+    s.c.start(false);
+    assertThat(s.writeOn("AC")).isTrue();
+
+    s.connect("AB");
+    s.a.replaceMachine(old);
+    assertThat(s.writeOn("AB")).isFalse();
+    s.connectAll();
+    s.expectWhole("ABC");
+  }
+
+  @Test
+  void theAbsenteeDoesNotGoOnWithASurvivorsReplacedMachine() {
+    MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
+    assertThat(s.writeOn("AB")).isTrue();
+
+    s.connect("BC");
+    s.runFor(10);
+    s.b.moveTo(old);
+    s.c.start(false);
+    assertThat(s.writeOn("BC")).isFalse();
+  }
+}
