@@ -11,12 +11,11 @@ import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica's clean stop. It leaves its {@linkplain StopTokens token} in the store if there is
- * one. Otherwise it leaves one with a peer, but only if too few are left to admit it. Where they
- * can, its mark serves it better, since a token ties it to one holder.
+ * one. Otherwise it leaves one with its peers, but only if too few are left to admit it. Where they
+ * can, its mark serves it better, since a token ties it to its holders.
  */
 final class CleanStop {
   private static final Logger LOG = LoggerFactory.getLogger(CleanStop.class);
@@ -62,7 +61,12 @@ final class CleanStop {
   private long since;
   private boolean stored;
   private boolean restoresVoter;
-  private String keeper = StopTokens.STORE;
+
+  /** Empty if the store has the token. */
+  private final List<String> holders = new ArrayList<>();
+
+  /** The holders that have answered this phase's message. */
+  private final Set<String> confirmed = new HashSet<>();
 
   CleanStop(Guard guard, Runnable done) {
     this.guard = guard;
@@ -91,13 +95,20 @@ final class CleanStop {
       case PROBING ->
           probe(late || (millis >= host.timings.raft().leaderTimeoutMillis && !awaitsThirdVoter()));
       case DEPOSITING, APPOINTING -> {
-        if (late) {
+        if (late && phase == Phase.DEPOSITING && !confirmed.isEmpty()) {
+          holders.retainAll(confirmed);
+          leaveToken();
+        } else if (late) {
           end();
         } else if (stored) {
           appointTheStore();
         } else {
-          guard.envelopes.sendNow(
-              keeper, phase == Phase.DEPOSITING ? deposit() : appointment(), false);
+          holders.stream()
+              .filter(it -> !confirmed.contains(it))
+              .forEach(
+                  it ->
+                      guard.envelopes.sendNow(
+                          it, phase == Phase.DEPOSITING ? deposit(it) : appointment(), false));
         }
       }
       case LEAVING, OVER -> {}
@@ -119,9 +130,16 @@ final class CleanStop {
         chooseKeeper();
       }
     } else if (phase == Phase.DEPOSITING && kind == Kind.DEPOSITED) {
-      leaveToken();
+      onConfirmed(from, this::leaveToken);
     } else if (phase == Phase.APPOINTING && kind == Kind.APPOINTED) {
-      end();
+      onConfirmed(from, this::end);
+    }
+  }
+
+  private void onConfirmed(String holder, Runnable next) {
+    confirmed.add(holder);
+    if (confirmed.containsAll(holders)) {
+      next.run();
     }
   }
 
@@ -174,17 +192,16 @@ final class CleanStop {
 
   /** Without a token a third voter would do harm: the two would need it after their reboots. */
   private boolean awaitsThirdVoter() {
-    return engine.voters().size() == 2 && (stored || holder().isPresent());
+    return engine.voters().size() == 2 && (stored || !possibleHolders().isEmpty());
   }
 
   private void chooseKeeper() {
-    Optional<String> holder = holder();
     if (stored) {
       leaveToken();
-    } else if (holder.isEmpty() || othersCanAdmit()) {
+    } else if (possibleHolders().isEmpty() || othersCanAdmit()) {
       end();
     } else {
-      keeper = holder.get();
+      holders.addAll(possibleHolders());
       enter(Phase.DEPOSITING);
     }
   }
@@ -211,14 +228,11 @@ final class CleanStop {
     return peers().stream().filter(peer -> !canHold(peer) || !tested.contains(peer)).toList();
   }
 
-  /**
-   * The leader if it can hold the token, or else the first voter that can. A slow disk comes last.
-   */
-  private Optional<String> holder() {
-    return Stream.concat(Stream.ofNullable(engine.leader()), answers.keySet().stream())
-        .filter(peer -> canHold(peer) && engine.voters().contains(peer))
-        .sorted(Comparator.comparing(peer -> !tested.contains(peer)))
-        .findFirst();
+  /** The voters that can hold the token. A slow disk serves only if there is no other. */
+  private List<String> possibleHolders() {
+    var able = engine.voters().stream().filter(this::canHold).toList();
+    var quick = able.stream().filter(tested::contains).toList();
+    return quick.isEmpty() ? able : quick;
   }
 
   private boolean canHold(String peer) {
@@ -242,22 +256,22 @@ final class CleanStop {
       end();
       return;
     }
-    LOG.info(
-        "Group {}: {} has a token for this replica's return",
-        guard.group,
-        stored
-            ? "the token store"
-            : keeper + ", for want of " + String.join(", ", missing()) + ",");
+    String why = ", for want of " + String.join(", ", missing()) + ",";
+    (stored ? Stream.of("the token store") : holders.stream().map(holder -> holder + why))
+        .forEach(
+            it -> LOG.info("Group {}: {} has a token for this replica's return", guard.group, it));
     phase = Phase.LEAVING;
     // A proxy would make a replica that is to trust its disk wait for the holder.
     boolean appoints = host.settings.trustDiskAfterMillis() == 0;
-    var own = StopTokens.token(keeper, token);
-    log.stopWith(appoints ? own.toBuilder().setProxy(Proxy.getDefaultInstance()).build() : own);
+    var own = StopTokens.token(stored ? StopTokens.STORE : holders.getFirst(), token).toBuilder();
+    holders.stream().skip(1).forEach(own::addOtherHolders);
+    log.stopWith(
+        (appoints ? own.setProxy(Proxy.getDefaultInstance()) : own).setMarked(true).build());
     log.whenDurable(appoints ? () -> enter(Phase.APPOINTING) : this::end);
   }
 
-  private Envelope.Builder deposit() {
-    return guard.envelopes.answer(answerOf(keeper), log.term()).setTokenStep(step(Kind.DEPOSIT));
+  private Envelope.Builder deposit(String holder) {
+    return guard.envelopes.answer(answerOf(holder), log.term()).setTokenStep(step(Kind.DEPOSIT));
   }
 
   private void appointTheStore() {
@@ -284,6 +298,7 @@ final class CleanStop {
     boolean commitsSuffice = leading != null && engine.commit() >= leading.firstIndex;
     return Proxy.newBuilder()
         .setNode(host.self)
+        .addAllHolders(holders)
         .setStart(guard.envelopes.start)
         .setIncarnation(log.incarnation())
         .setTerm(log.term())
@@ -310,6 +325,7 @@ final class CleanStop {
 
   private void enter(Phase next) {
     phase = next;
+    confirmed.clear();
     since = host.now();
     advance();
   }

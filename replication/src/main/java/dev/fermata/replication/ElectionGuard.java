@@ -20,6 +20,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -359,7 +360,6 @@ final class ElectionGuard {
   private Set<String> provenVoters(boolean binding) {
     var proven = new LinkedHashSet<String>();
     var proxies = new ArrayList<>(guard.stopTokens.held.proxies());
-    proxies.addAll(guard.stopTokens.stored.voting(binding));
     if (log.isProven()) {
       proven.add(host.self);
     }
@@ -370,7 +370,16 @@ final class ElectionGuard {
             proxies.addAll(vote.getProxiesList());
           }
         });
-    proxies.stream().filter(it -> grants(it, binding)).map(Proxy::getNode).forEach(proven::add);
+    Stream.concat(
+            proxies.stream()
+                .filter(
+                    it ->
+                        Collections.frequency(proxies, it)
+                            >= guard.stopTokens.held.holdersNeededBy(it)),
+            guard.stopTokens.stored.voting(binding).stream())
+        .filter(it -> grants(it, binding))
+        .map(Proxy::getNode)
+        .forEach(proven::add);
     return proven;
   }
 

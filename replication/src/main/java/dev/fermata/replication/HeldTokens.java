@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stop tokens that a replica keeps for its peers. A stopped peer cannot count again without
  * this replica's word, or a new incarnation. So meanwhile this replica is its <em>proxy</em>: where
- * it votes or witnesses an admission, it does so for the peer too. A proxy commits nothing.
+ * it votes or witnesses an admission, it does so for the peer too. A proxy commits nothing. Where a
+ * token has several holders, all this is true only of them together.
  *
  * <p>Invariant: a proxy does only what the stopped replica could have done itself, and that replica
  * takes over its term and fences with the token.
@@ -59,6 +60,11 @@ final class HeldTokens {
    */
   boolean counts(Proxy proxy) {
     return isCurrent(proxy) && guard.engine.areMembersCommitted();
+  }
+
+  /** How many holders must speak for a proxy, with the very same words. */
+  int holdersNeededBy(Proxy proxy) {
+    return host.enforces(Rule.PROXY_NEEDS_ALL_HOLDERS) ? Math.max(1, proxy.getHoldersCount()) : 1;
   }
 
   private boolean isCurrent(Proxy proxy) {

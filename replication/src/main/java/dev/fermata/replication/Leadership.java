@@ -147,7 +147,7 @@ final class Leadership {
     guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
     guard.wantedAbove = lowestIndexNeeded();
     if (log.areFencesDurable()) {
-      recordProxies(guard.stopTokens.held.proxies(), guard.envelopes.round());
+      recordProxies(host.self, guard.stopTokens.held.proxies(), guard.envelopes.round());
     }
     turnToTheStore();
     boolean lostQuorum =
@@ -178,7 +178,9 @@ final class Leadership {
             .forEach(
                 it ->
                     guard.stopTokens.stored.askToWitness(
-                        it.name, admission.round, this::recordProxy));
+                        it.name,
+                        admission.round,
+                        (proxy, round) -> recordProxy(StopTokens.STORE, proxy, round)));
       }
     }
     if (voters.stream().anyMatch(voter -> voter.proxyRound > 0 && !up.contains(voter))) {
@@ -259,7 +261,7 @@ final class Leadership {
         && !reply.getFencesUnsynced()
         && reply.getProxiesCount() > 0
         && engine.voters().contains(follower.name)) {
-      recordProxies(reply.getProxiesList(), round);
+      recordProxies(follower.name, reply.getProxiesList(), round);
     }
     if (latest) {
       follower.answeredRound = round;
@@ -283,15 +285,15 @@ final class Leadership {
   }
 
   /** Notes that stopped voters have answered this round, through the holder of their tokens. */
-  private void recordProxies(List<Proxy> proxies, long round) {
-    proxies.forEach(proxy -> recordProxy(proxy, round));
+  private void recordProxies(String holder, List<Proxy> proxies, long round) {
+    proxies.forEach(proxy -> recordProxy(holder, proxy, round));
   }
 
-  private void recordProxy(Proxy proxy, long round) {
+  private void recordProxy(String holder, Proxy proxy, long round) {
     if (guard.stopTokens.held.counts(proxy) && proxy.getTerm() <= term) {
-      FollowerProgress stopped = follower(proxy.getNode());
-      stopped.proxyRound = Math.max(stopped.proxyRound, round);
-      stopped.countedAt = host.now();
+      var answer = new FollowerProgress.ProxyAnswer(proxy, round, host.now());
+      follower(proxy.getNode())
+          .onProxyAnswer(holder, answer, guard.stopTokens.held.holdersNeededBy(proxy));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fermata.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
@@ -10,21 +12,26 @@ import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.TokenStep;
 import dev.fermata.replication.schema.TokenStep.Kind;
 import dev.fermata.replication.store.DurableLog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a replica that stops cleanly be proven after a reboot, when it has no mark and too few peers
- * to be admitted. In a {@link CleanStop} it leaves a one-time token with one keeper: the {@link
- * TokenStore}, or a proven peer's {@link HeldTokens}. It writes the same token to its disk, and
- * this class redeems the token when the replica returns.
+ * to be admitted. In a {@link CleanStop} it leaves a one-time token in the {@link TokenStore}, or
+ * in its proven peers' {@link HeldTokens}. It writes the same token to its disk, and this class
+ * redeems the token when the replica returns.
  *
  * <p>Invariant: a disk has a token only after its replica has stopped acknowledging, so such a disk
  * lacks nothing; and the keeper spends the token durably, on one start, before that start counts.
- * The model is journal/experiments/model/Identity.java.
+ * Of several holders, the machine that stopped needs any one and all others need every one, so no
+ * two starts both have enough. The model is journal/experiments/model/Identity.java.
  */
 final class StopTokens {
   private static final Logger LOG = LoggerFactory.getLogger(StopTokens.class);
@@ -41,10 +48,12 @@ final class StopTokens {
   private final Host host;
   private final DurableLog log;
 
+  /** What each holder has answered to this start's redemption. */
+  private final Map<String, Kind> answers = new HashMap<>();
+
   private @Nullable CleanStop stop;
   private long sentAt;
   private long asksStoreAt;
-  private @Nullable Kind holdersRefusal;
   private String storeTrouble = "";
 
   /**
@@ -78,12 +87,24 @@ final class StopTokens {
   /** Whether this replica has a token that is not known to be void. */
   boolean mayBeRedeemed() {
     StopToken own = log.ownToken();
-    return own != null && own.getValue() != 0 && holdersRefusal != Kind.NOT_HELD;
+    return own != null
+        && own.getValue() != 0
+        && (own.getMarked()
+            ? !awaitedKeepers().stream().allMatch(it -> answers.get(it) == Kind.NOT_HELD)
+            : !answers.containsValue(Kind.NOT_HELD));
   }
 
-  /** Whether the token's holder has said that it must first redeem its own. */
-  boolean holderWaits() {
-    return holdersRefusal == Kind.HOLDER_WAITS;
+  /** The keepers of this replica's token that have not given it up. */
+  List<String> awaitedKeepers() {
+    return Stream.ofNullable(log.ownToken())
+        .flatMap(own -> Stream.concat(Stream.of(own.getNode()), own.getOtherHoldersList().stream()))
+        .filter(keeper -> answers.get(keeper) != Kind.REDEEMED)
+        .toList();
+  }
+
+  /** Whether a holder has said that it must first redeem its own. */
+  boolean waits(String holder) {
+    return answers.get(holder) == Kind.HOLDER_WAITS;
   }
 
   void tick() {
@@ -104,7 +125,7 @@ final class StopTokens {
       var step = TokenStep.newBuilder().setKind(Kind.REDEEM).setValue(own.getValue());
       var envelope =
           guard.envelopes.envelope(log.term()).setTokenStep(step.setTrusted(isTrusted()));
-      guard.envelopes.sendNow(own.getNode(), envelope, false);
+      awaitedKeepers().forEach(holder -> guard.envelopes.sendNow(holder, envelope, false));
     }
   }
 
@@ -121,7 +142,7 @@ final class StopTokens {
       case REDEEMED -> onRedeemed(from, envelope);
       case NOT_HELD, HOLDER_WAITS -> {
         if (answersOwnRedemption(from, envelope)) {
-          holdersRefusal = envelope.getTokenStep().getKind();
+          answers.put(from, envelope.getTokenStep().getKind());
         }
       }
       case UNRECOGNIZED -> {}
@@ -139,7 +160,7 @@ final class StopTokens {
     StopToken own = log.ownToken();
     return answer.getAnswersStart() == guard.envelopes.start
         && own != null
-        && own.getNode().equals(holder)
+        && awaitedKeepers().contains(holder)
         && own.getValue() == answer.getTokenStep().getValue();
   }
 
@@ -147,7 +168,11 @@ final class StopTokens {
     if (!answersOwnRedemption(holder, answer)) {
       return;
     }
-    // As a proxy, the holder may have voted in any term up to its own.
+    answers.put(holder, Kind.REDEEMED);
+    if (!requireNonNull(log.ownToken()).getMarked() && !awaitedKeepers().isEmpty()) {
+      return;
+    }
+    // The proxy has done nothing without this holder, but may have voted in any term up to its own.
     if (answer.getTerm() >= log.term() && host.enforces(Rule.REDEEMER_FOLLOWS_ITS_PROXY)) {
       log.setTerm(answer.getTerm(), holder);
     }

@@ -1,5 +1,7 @@
 package dev.fermata.replication;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
@@ -30,10 +32,10 @@ final class WaitReason {
     }
     StopToken token = guard.log.ownToken();
     if (token != null && guard.owner.trust().awaitsKeeper()) {
-      return keeperOfTrustedDisk(token.getNode());
+      return keeperOfTrustedDisk(keepersOf(guard, token));
     }
     if (token != null && guard.stopTokens.mayBeRedeemed()) {
-      return keeper(guard, token.getNode())
+      return keeper(guard, token)
           + (guard.admitsByMajority()
               ? ", or for a proven majority of the other replicas, or all of them"
               : ", or for all the other replicas")
@@ -58,14 +60,27 @@ final class WaitReason {
     return doubt + "; " + election(guard);
   }
 
-  private static String keeper(Guard guard, String keeper) {
-    if (keeper.equals(StopTokens.STORE)) {
+  private static String keepersOf(Guard guard, StopToken token) {
+    return String.join(token.getMarked() ? " or " : " and ", guard.stopTokens.awaitedKeepers());
+  }
+
+  private static String keeper(Guard guard, StopToken token) {
+    if (token.getNode().equals(StopTokens.STORE)) {
       String trouble = guard.stopTokens.storeTrouble();
       return "it stopped cleanly; waiting for the token store"
           + (trouble.isEmpty() ? "" : " (" + trouble + ")");
     }
-    return "it stopped while a voter was down; waiting for %s, which holds its token%s"
-        .formatted(keeper, guard.stopTokens.holderWaits() ? " and must first redeem its own" : "");
+    return guard.stopTokens.awaitedKeepers().stream()
+        .map(
+            it ->
+                it
+                    + ", which holds its token"
+                    + (guard.stopTokens.waits(it) ? " and must first redeem its own" : ""))
+        .collect(
+            joining(
+                token.getMarked() ? ", or for " : ", and for ",
+                "it stopped while a voter was down; waiting for ",
+                ""));
   }
 
   private static String neededForAdmission(Guard guard) {

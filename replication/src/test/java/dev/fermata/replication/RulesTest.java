@@ -63,6 +63,10 @@ class RulesTest {
           new Scenario(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
       case OLD_HOLDER_DROPS_TOKENS ->
           new Scenario(3, RulesTest::holderForgetsASpentToken, "lost write");
+      case UNMARKED_DISK_NEEDS_ALL_HOLDERS ->
+          new Scenario(5, RulesTest::eachHolderMeetsAnotherCopy, "lost write");
+      case PROXY_NEEDS_ALL_HOLDERS ->
+          new Scenario(5, RulesTest::holderMissesARedemption, "lost write");
       case PROXY_COMPARES_LOGS -> new Scenario(3, RulesTest::holderLags, "lost write");
       case PROXY_IS_FENCED -> new Scenario(5, RulesTest::holderMissesAReturn, "lost write");
       case REDEEMER_FOLLOWS_ITS_PROXY ->
@@ -248,9 +252,34 @@ class RulesTest {
     s.writeOn("BC");
   }
 
+  private static void eachHolderMeetsAnotherCopy(Script s) {
+    Image stopped = redeemBehindOneHoldersBack(s);
+    s.connect("ABE");
+    s.b.replaceMachine(stopped);
+    s.writeOn("ABE");
+  }
+
+  private static void holderMissesARedemption(Script s) {
+    redeemBehindOneHoldersBack(s);
+    s.connect("ACE");
+    s.c.restart(MemoryDisk::wipe);
+    s.writeOn("ACE");
+  }
+
+  /** A and C hold B's token. B gets it back from C, and commits. Returns the disk that stopped. */
+  private static Image redeemBehindOneHoldersBack(Script s) {
+    s.connect("ABC");
+    s.stopCleanly(s.b);
+    Image stopped = s.b.disk.image();
+    s.connect("BCD");
+    s.b.start(false);
+    assertThat(s.writeOn("BCD")).isTrue();
+    return stopped;
+  }
+
   /** A holds B's token, and sleeps while B is admitted and commits with C and D. C is wiped. */
   private static void holderMissesAReturn(Script s) {
-    s.connect("ABC");
+    s.connect("AB");
     s.stopCleanly(s.b);
     s.connect("BCDE");
     s.b.start(false);

@@ -35,7 +35,7 @@ class TrustedDiskTest {
   @Test
   void norAfterAnAdmissionThatWasCutShort() {
     s = new Script(5, Settings.TINY);
-    s.connect("ABC");
+    s.connect("AB");
     s.stopCleanly(s.b);
     boolean[] numbered = {false};
     s.links =

@@ -39,6 +39,10 @@ public enum Rule {
    * them.
    */
   OLD_HOLDER_DROPS_TOKENS,
+  /** Only the machine that stopped can do with one holder, or two copies could each ask one. */
+  UNMARKED_DISK_NEEDS_ALL_HOLDERS,
+  /** A proxy takes all its token's holders, since any one of them may have given the token back. */
+  PROXY_NEEDS_ALL_HOLDERS,
   /** A proxy refuses the candidates that the stopped replica's log would refuse. */
   PROXY_COMPARES_LOGS,
   /** A proxy ends with its incarnation, since its node may be admitted behind the holder's back. */

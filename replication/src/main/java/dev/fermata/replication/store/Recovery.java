@@ -90,7 +90,12 @@ public final class Recovery {
     Mark mark = host.disk.mark(group);
     if (mark != null && MarkOrder.holds(found, mark)) {
       head.setInherited(mark);
-    } else if (mark != null && !MarkOrder.mayFollow(found, mark)) {
+      return;
+    }
+    if (found.hasOwnToken() && host.enforces(Rule.UNMARKED_DISK_NEEDS_ALL_HOLDERS)) {
+      head.setOwnToken(found.getOwnToken().toBuilder().clearMarked());
+    }
+    if (mark != null && !MarkOrder.mayFollow(found, mark)) {
       lose("its disk is older than what it has acknowledged");
     } else if (found.getStanding() == Standing.PROVEN) {
       head.setStanding(Standing.UNPROVEN);

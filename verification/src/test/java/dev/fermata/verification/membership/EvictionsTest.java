@@ -3,7 +3,6 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.memory.MemoryObjects;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,9 +72,8 @@ class EvictionsTest {
     expectServiceWith(fleet, load, returning);
   }
 
-  /** Had n3 been killed, it would have its mark. One of n4 and n5 holds its token. */
+  /** Had n3 been killed, it would have its mark. Both n4 and n5 hold its token. */
   @Test
-  @KnownBug(number = 1108, failsWith = "is no longer valid")
   void withTwoOfFiveDownACleanStopSurvivesThePowerCutOfAnother() {
     for (var other : List.of("n4", "n5")) {
       var fleet = Fleet.founded(1, 5, 1, 5);
