@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.List;
+import java.util.Map;
 
 /** Builds gossip packets, which say who this node is and which view it has. Lane 0 answers them. */
 final class GossipWriter {
@@ -46,9 +47,9 @@ final class GossipWriter {
     return packet.toBuilder().setMemberGossip(packet.getGossip()).build();
   }
 
-  static Packet introduce(NodeState nodeState, String member, List<String> newcomers) {
+  static Packet introduce(NodeState nodeState, String member, Map<String, Long> newcomers) {
     var packet = ask(nodeState, member, 0, 0, View.getDefaultInstance());
-    var gossip = packet.getGossip().toBuilder().addAllNewcomers(newcomers);
+    var gossip = packet.getGossip().toBuilder().putAllNewcomers(newcomers);
     return packet.toBuilder().setGossip(gossip).build();
   }
 

@@ -9,20 +9,29 @@ import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NewcomerRecord;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
  * Keeps in touch with the nodes that have been given a view, and are not in it yet. Such a node
  * knows only the members of that view, which may all leave before one of them has admitted it. So
- * the member that it asked names it to the others, and those send it gossip, which makes it ask
- * them for their view. All of them save its address, since they may restart meanwhile.
+ * the members name it to each other, and send it gossip, which makes it ask them for their view. A
+ * stranger at its address is of another cluster or of none, and so asks nothing.
+ *
+ * <p>Nobody can tell a newcomer that is cut off from one that is gone. So an address is forgotten
+ * only once the view has it, or to make room for a later one.
  */
 final class Newcomers {
-  /** Further ones are ignored until some of these have been admitted or given up. */
   private static final int MAX_KNOWN = 64;
+
+  /** All members give up the same ones first, so none keeps coming back. */
+  private static final Comparator<Map.Entry<String, Long>> OLDEST_FIRST =
+      Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey());
 
   private static final String RECORD = "newcomers";
 
@@ -32,13 +41,8 @@ final class Newcomers {
   private final RandomGenerator random;
   private final ControlTimings timings;
 
-  /** The addresses of those that have asked this node, each with the ticks that it has left. */
-  private final Map<String, Long> met = new LinkedHashMap<>();
-
-  /**
-   * The same for those that another member has named. They are not passed on, so all of it ends.
-   */
-  private final Map<String, Long> sought = new LinkedHashMap<>();
+  /** Each address, with the version of the view that its node last asked for. */
+  private final Map<String, Long> known = new TreeMap<>();
 
   /** The answer that each newcomer gets once its address is saved. */
   private final Map<String, Runnable> answers = new LinkedHashMap<>();
@@ -46,6 +50,8 @@ final class Newcomers {
   private NewcomerRecord saved;
   private boolean saving;
   private long ticks;
+  private long eagerUntil;
+  private List<String> others = List.of();
 
   Newcomers(NodeState nodeState, Router router, Loop loop) {
     this.nodeState = nodeState;
@@ -54,8 +60,9 @@ final class Newcomers {
     this.timings = loop.timings().control();
     this.loop = loop;
     this.saved = read();
-    saved.getMetList().forEach(address -> note(met, address));
-    saved.getSoughtList().forEach(address -> note(sought, address));
+    saved.getMetList().forEach(address -> note(address, 0));
+    saved.getSoughtList().forEach(address -> note(address, 0));
+    saved.getKnownMap().forEach(this::note);
   }
 
   private NewcomerRecord read() {
@@ -69,18 +76,17 @@ final class Newcomers {
 
   /** Takes note of a question from a node that is in this cluster, or in none yet. */
   void onQuestion(Gossip gossip, View view) {
-
     if (Views.node(view, gossip.getSender().getId()).isEmpty()) {
-      note(met, gossip.getSender().getPeer());
+      note(gossip.getSender().getPeer(), view.getVersion());
     } else {
-      gossip.getNewcomersList().forEach(address -> note(sought, address));
+      gossip.getNewcomersMap().forEach(this::note);
     }
     save();
   }
 
   /** Gives a node its view, but a newcomer only once no crash could make this member forget it. */
   void onceSaved(String address, Runnable answer) {
-    if (met.containsKey(address) && !saved.getMetList().contains(address)) {
+    if (known.containsKey(address) && !saved.containsKnown(address)) {
       answers.put(address, answer);
     } else {
       answer.run();
@@ -88,8 +94,7 @@ final class Newcomers {
   }
 
   private void save() {
-    var record =
-        NewcomerRecord.newBuilder().addAllMet(met.keySet()).addAllSought(sought.keySet()).build();
+    var record = NewcomerRecord.newBuilder().putAllKnown(known).build();
     if (saving || record.equals(saved)) {
       return;
     }
@@ -111,43 +116,61 @@ final class Newcomers {
     save();
   }
 
-  private void note(Map<String, Long> known, String address) {
-    boolean own = address.equals(nodeState.settings().self().getPeer());
-    if (!own && address.contains(":") && (known.size() < MAX_KNOWN || known.containsKey(address))) {
-      known.put(address, timings.seekNewcomerMemberTicks);
+  private void note(String address, long version) {
+    if (address.equals(nodeState.settings().self().getPeer()) || !address.contains(":")) {
+      return;
+    }
+    if (!known.containsKey(address)) {
+      eagerUntil = ticks + timings.seekNewcomerMemberTicks;
+    }
+    known.merge(address, version, Math::max);
+    if (known.size() > MAX_KNOWN) {
+      known.remove(Collections.min(known.entrySet(), OLDEST_FIRST).getKey());
     }
   }
 
   void tick() {
-    if (met.isEmpty() && sought.isEmpty()) {
+    if (known.isEmpty()) {
       return;
     }
-    var nodes = nodeState.view().getNodesList();
-    nodes.stream().map(NodeInfo::getPeer).forEach(this::forget);
-    var others =
-        nodes.stream()
-            .filter(node -> node.getUp() && !node.getId().equals(nodeState.self().getNode()))
-            .toList();
-    if (!met.isEmpty() && !others.isEmpty()) {
-      var member = others.get(random.nextInt(others.size())).getId();
-      router.send(member, GossipWriter.introduce(nodeState, member, List.copyOf(met.keySet())));
-      age(met);
-    }
-    if (!sought.isEmpty() && ++ticks % timings.contactMemberTicks == 0) {
-      var address = List.copyOf(sought.keySet()).get(random.nextInt(sought.size()));
-      router.send(address, GossipWriter.ask(nodeState, address, 0, 0, View.getDefaultInstance()));
-    }
-    age(sought);
+    nodeState.view().getNodesList().stream().map(NodeInfo::getPeer).forEach(known::remove);
     save();
+    followMembers();
+    if (known.isEmpty()) {
+      return;
+    }
+    if (++ticks < eagerUntil) {
+      introduce();
+      if (ticks % timings.contactMemberTicks == 0) {
+        seek(List.copyOf(known.keySet()).get(random.nextInt(known.size())));
+      }
+    } else if (ticks % timings.recallNewcomerMemberTicks == 0) {
+      introduce();
+      known.keySet().forEach(this::seek);
+    }
   }
 
-  private void forget(String address) {
-    met.remove(address);
-    sought.remove(address);
+  /** A member that has joined or returned must be told soon, since the others may leave. */
+  private void followMembers() {
+    var up =
+        nodeState.view().getNodesList().stream()
+            .filter(node -> node.getUp() && !node.getId().equals(nodeState.self().getNode()))
+            .map(NodeInfo::getId)
+            .toList();
+    if (!up.equals(others)) {
+      others = up;
+      eagerUntil = ticks + timings.seekNewcomerMemberTicks;
+    }
   }
 
-  private static void age(Map<String, Long> known) {
-    known.replaceAll((_, left) -> left - 1);
-    known.values().removeIf(left -> left <= 0);
+  private void introduce() {
+    if (!others.isEmpty()) {
+      var member = others.get(random.nextInt(others.size()));
+      router.send(member, GossipWriter.introduce(nodeState, member, known));
+    }
+  }
+
+  private void seek(String address) {
+    router.send(address, GossipWriter.ask(nodeState, address, 0, 0, View.getDefaultInstance()));
   }
 }

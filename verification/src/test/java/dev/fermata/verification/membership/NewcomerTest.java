@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.memory.MemoryNode;
-import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -58,8 +57,7 @@ class NewcomerTest {
   }
 
   @Test
-  @KnownBug(number = 71, failsWith = "the new node is admitted")
-  void itAlsoJoinsIfItIsCutOffForLongerThanItIsSought() {
+  void itAlsoJoinsIfItIsCutOffForLongerThanItIsSoughtEagerly() {
     fleet.cutOff.add("n3");
     replaceN1();
     fleet.scheduler.runFor(1_500_000);
@@ -83,7 +81,18 @@ class NewcomerTest {
   }
 
   @Test
-  void aNewNodeThatIsGoneIsNotSoughtForEver() {
+  void itAlsoJoinsIfAllWhoFirstHeardOfItHaveLeft() {
+    fleet.cutOff.add("n3");
+    replaceN1();
+    fleet.scheduler.runFor(1_500_000);
+    replace("n2", "n4");
+    fleet.cutOff.clear();
+    fleet.scheduler.runFor(120_000);
+    assertThat(Views.node(fleet.node("n4").view(), "n3")).isPresent();
+  }
+
+  @Test
+  void aNewNodeThatIsGoneIsSoughtOnlyOnceAMinute() {
     fleet.kill("n3");
     fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
     fleet.scheduler.runFor(1_500_000);
@@ -91,15 +100,31 @@ class NewcomerTest {
     int[] sought = {0};
     var address = MemoryNode.info("n3").getPeer();
     fleet.observer = packet -> sought[0] += packet.getGossip().toString().contains(address) ? 1 : 0;
-    fleet.scheduler.runFor(10_000);
-    assertThat(sought[0]).isZero();
+    fleet.scheduler.runFor(600_000);
+    assertThat(sought[0]).as("two members call it, and name it to each other").isBetween(1, 40);
+  }
+
+  @Test
+  void aBlankStrangerAtItsAddressIsLeftAlone() {
+    fleet.wipe("n3");
+    fleet.holes.clear();
+    fleet.machines.get("n3").seeds = Fleet.peers("n3", "n9");
+    fleet.start("n3");
+    fleet.scheduler.runFor(120_000);
+    assertThat(Views.isBootstrapped(fleet.node("n3").view())).isFalse();
   }
 
   private void replaceN1() {
-    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
-    fleet.awaitThat("n2 has joined", () -> Views.node(fleet.view(), "n2").isPresent());
-    fleet.awaitThat("n1 is drained", () -> fleet.drain("n1").equals(new Outcome.Done<>(0)));
-    fleet.kill("n1");
+    replace("n1", "n2");
+  }
+
+  private void replace(String leaver, String successor) {
+    fleet.add(MemoryNode.info(successor), Fleet.peers(leaver));
+    fleet.awaitThat(
+        successor + " has joined", () -> Views.node(fleet.view(), successor).isPresent());
+    fleet.awaitThat(
+        leaver + " is drained", () -> fleet.drain(leaver).equals(new Outcome.Done<>(0)));
+    fleet.kill(leaver);
   }
 
   private void expectAdmitted() {

@@ -89,8 +89,11 @@ public final class ControlTimings extends TimingGroup {
   /** How often some node contacts the nodes that are down, which may know none of its members. */
   public final long contactMemberTicks = vary(4);
 
-  /** How long members seek a node that was given a view, and has not been admitted. */
+  /** How long members eagerly seek a node that was given a view, and has not been admitted. */
   public final long seekNewcomerMemberTicks = vary(2_400);
+
+  /** How often they try it after that. */
+  public final long recallNewcomerMemberTicks = vary(240);
 
   /** The pause before a node that was not admitted asks again. */
   public final long refusedPauseMillis = vary(1_000);
