@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Heartbeat;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +109,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     hasNews |=
         !entry.isUp()
             || entry.version != heartbeat.getVersion()
+            || !entry.requestRates.keySet().equals(heartbeat.getRequestRatesMap().keySet())
             || !heartbeat.getNode().equals(entry.node);
     entry.answerNow();
     entry.node = heartbeat.getNode();
@@ -176,6 +179,13 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
           }
         });
     return leaders;
+  }
+
+  /** Tells the shards that no node leads. It knows of none until all that are up have reported. */
+  IntPredicate leaderlessShards() {
+    boolean complete = entries.values().stream().allMatch(it -> !it.isUp() || it.node != null);
+    var led = leaders().keySet();
+    return group -> complete && group != Groups.CONTROL && !led.contains(group);
   }
 
   private String heardLater(String one, String other) {

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.GroupInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,8 +30,14 @@ final class RebalancePlanner {
   private final ControlPlacement control;
   private final List<GroupInfo> beforePlanning;
   private final int maxMoves;
+  private final IntPredicate isLeaderless;
 
   RebalancePlanner(ViewBuilder draft, SavedViews savedViews) {
+    this(draft, savedViews, _ -> false);
+  }
+
+  RebalancePlanner(ViewBuilder draft, SavedViews savedViews, IntPredicate isLeaderless) {
+    this.isLeaderless = isLeaderless;
     this.draft = draft;
     this.savedViews = savedViews;
     this.layout = new ReplicaLayout(draft);
@@ -60,6 +67,7 @@ final class RebalancePlanner {
   private boolean isFreeToMove(int group) {
     return !draft.group(group).getMoving()
         && !draft.isPending(group)
+        && !isLeaderless.test(group)
         && hasMajority(draft.group(group));
   }
 
@@ -71,18 +79,22 @@ final class RebalancePlanner {
 
   private void rebuildAll() {
     for (int group = 0; group < draft.groups().size() && mayMove(); group++) {
-      rebuild(group);
-      avoidFullDisks(group);
+      // One without a leader would not be counted, and all such moves might then begin at once.
+      if (draft.group(group).getMoving() || !isLeaderless.test(group)) {
+        rebuild(group);
+        avoidFullDisks(group);
+      }
     }
   }
 
   /**
-   * Whether another move may start. A move that waits for a dead node, or for room on a disk,
-   * copies nothing, and is not counted.
+   * Whether another move may start. A move that waits for a dead node, for a leader, or for room on
+   * a disk, copies nothing, and is not counted.
    */
   private boolean mayMove() {
     return IntStream.range(0, draft.groups().size())
             .filter(group -> isCopying(draft.group(group)) && !waitsForRoom(group))
+            .filter(isLeaderless.negate())
             .count()
         < maxMoves;
   }

@@ -309,6 +309,25 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   @Test
+  void movesWithoutALeaderHoldUpNoOtherRebuild() {
+    bootstrap(9, 0, 64, 3);
+    lose("n1");
+    edit(draft -> new RebalancePlanner(draft, this).plan());
+    var stuck = movingGroups();
+    assertThat(stuck).hasSize(RebalancePlanner.MOVES_AT_ONCE);
+
+    edit(draft -> new RebalancePlanner(draft, this, stuck::contains).plan());
+    assertThat(movingGroups()).hasSize(2 * RebalancePlanner.MOVES_AT_ONCE);
+  }
+
+  private List<Integer> movingGroups() {
+    return IntStream.range(0, view.getGroupsCount())
+        .filter(g -> view.getGroups(g).getMoving())
+        .boxed()
+        .toList();
+  }
+
+  @Test
   void newNodesGetTheirShareWithFewMovesToSpare() {
     bootstrap(3, 0, 64, 3);
     edit(draft -> IntStream.range(3, 9).forEach(i -> draft.enter("n" + i, node(i, 0), true)));
@@ -413,9 +432,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
 
   private void rebalance() {
     while (edit(draft -> new RebalancePlanner(draft, this).plan())) {
-      var moving =
-          IntStream.range(0, view.getGroupsCount()).filter(g -> view.getGroups(g).getMoving());
-      var done = moving.mapToObj(this::moved).toList();
+      var done = movingGroups().stream().map(this::moved).toList();
       moves += done.size();
       maxAtOnce = Math.max(maxAtOnce, done.size());
       edit(draft -> done.forEach(draft::finishMove));
