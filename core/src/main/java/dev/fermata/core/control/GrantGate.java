@@ -67,6 +67,16 @@ public final class GrantGate {
         });
   }
 
+  /** Runs a task once the view lacks no grant or deploy that has returned, which is usually now. */
+  public void withCurrentView(Runnable task) {
+    if (hasViewLease.getAsBoolean()) {
+      task.run();
+    } else {
+      // The shared refresher drops its waiters when there are too many.
+      new ViewRefresher(router).refresh(task);
+    }
+  }
+
   /** Makes a read of these channels. It is judged again at its end, since it may be a long poll. */
   public <T> void read(
       Namespace user,

@@ -34,9 +34,12 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       queueAsLarge(bytes);
       return;
     }
-    var latest = new LatestDeploy(worker, returned.ending());
-    Consumer<Boolean> loaded = run.then(_ -> order(latest.apply(), returned.deltas()));
-    latest.load(() -> loaded.accept(true));
+    Consumer<LatestDeploy> loaded = run.then(latest -> order(latest.apply(), returned.deltas()));
+    worker.grants.withCurrentView(
+        () -> {
+          var latest = new LatestDeploy(worker, returned.ending());
+          latest.load(() -> loaded.accept(latest));
+        });
   }
 
   /**

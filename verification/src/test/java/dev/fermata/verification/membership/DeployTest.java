@@ -15,10 +15,12 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -58,6 +60,31 @@ class DeployTest {
     fleet.<Outcome<Status>>await(then -> clientService.start("late", "greet", input, "", then));
     Outcome<Status> ended = fleet.await(then -> clientService.status("late", 30_000, then));
     assertThat(ended.toString()).contains("Welcome back");
+  }
+
+  @Test
+  void norDoesOneThatHearsNoViewsStartAChildOnIt() {
+    var fleet = Fleet.founded(1, 3, 3, 3);
+    deploy(fleet, Program.pack(List.of(Greeter.class, Doorman.class)));
+    var deaf = fleet.overview().sequencer().leader().equals("n1") ? "n3" : "n1";
+    var clients = fleet.node("n2").lane(1).clientService();
+    var input = ByteString.copyFromUtf8("{\"name\":\"Ada\"}");
+    var ids = IntStream.range(0, 20).mapToObj(i -> "door" + i).toList();
+    ids.forEach(id -> clients.start(id, "admit", input, "", _ -> {}));
+    fleet.scheduler.runFor(1_000);
+
+    fleet.dropped =
+        (to, packet) ->
+            to.equals(deaf) && (packet.hasGossip() || packet.getResponse().hasControl());
+    deploy(fleet, Program.pack(List.of(NewGreeter.class)));
+    fleet.scheduler.runFor(30_000);
+    fleet.dropped = (_, _) -> false;
+    fleet.scheduler.runFor(30_000);
+
+    for (var id : ids) {
+      Outcome<Status> ended = fleet.await(then -> clients.status(id + "-guest", 0, then));
+      assertThat(ended.toString()).contains("Welcome back");
+    }
   }
 
   @Test
@@ -153,6 +180,15 @@ final class Greeter {
 
   @Workflow
   static Guest greet(Flow flow, Guest guest) {
+    return guest;
+  }
+}
+
+final class Doorman {
+  @Workflow
+  static Greeter.Guest admit(Flow flow, Greeter.Guest guest) {
+    flow.sleep(Duration.ofSeconds(20));
+    flow.startAfterCommit(flow.id() + "-guest", "greet", guest);
     return guest;
   }
 }
