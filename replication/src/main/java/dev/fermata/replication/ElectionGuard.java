@@ -445,7 +445,7 @@ final class ElectionGuard {
     return lacksOnlyProof ? silentVoters() : List.of();
   }
 
-  private List<String> silentVoters() {
+  List<String> silentVoters() {
     return engine.voters().stream().filter(this::isSilent).toList();
   }
 

@@ -67,6 +67,10 @@ final class Quorums {
     return verdicts.on(survivors()) != null;
   }
 
+  boolean isNamingUpheld() {
+    return rules().namings().anyMatch(naming -> verdicts.on(naming) == Verdict.UPHELD);
+  }
+
   /** Whether a voter counts only beside two survivors. */
   boolean isAbsentee(String voter) {
     Rules rules = rules();

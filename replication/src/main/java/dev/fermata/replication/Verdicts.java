@@ -41,6 +41,11 @@ final class Verdicts {
     return host.tokenStore() != null && !refusesNamings;
   }
 
+  /** Whether the store has not answered the last request for a verdict. */
+  boolean isAwaited() {
+    return asking || warned;
+  }
+
   /** An id for a new naming, if the store has one registered. Otherwise it is asked for that. */
   OptionalLong takeNamingId() {
     OptionalLong taken = registered;

@@ -121,13 +121,18 @@ final class WaitReason {
     }
     List<String> survivors = guard.quorums.survivors().getVotersList();
     List<String> awaited = guard.elections.votersAwaitedForProof();
-    if (survivors.size() == 2 && awaited.stream().noneMatch(survivors::contains)) {
-      return "a voter stayed away, so a leader takes both of %s, proven or with the token store; or any two proven replicas and the token store; or all three"
-          .formatted(String.join(" and ", survivors));
+    List<String> silent =
+        guard.elections.silentVoters().stream().filter(survivors::contains).toList();
+    if (guard.quorums.isNamingUpheld() && survivors.size() - silent.size() < 2) {
+      return "the token store has bound the group to %s, which stayed when others were away. It needs %s. If one is gone for good, start a blank node under its id"
+          .formatted(String.join(" and ", survivors), String.join(" or ", silent));
     }
-    if (survivors.size() > 2) {
-      return "two voters stayed away, so a leader takes three proven replicas, two of them among %s; or either of these and the token store; or all five"
-          .formatted(String.join(", ", survivors));
+    if (!survivors.isEmpty() && (awaited.isEmpty() || guard.quorums.verdicts.isAwaited())) {
+      return survivors.size() == 2
+          ? "a voter stayed away, so a leader takes both of %s, proven or with the token store; or any two proven replicas and the token store; or all three"
+              .formatted(String.join(" and ", survivors))
+          : "two voters stayed away, so a leader takes three proven replicas, two of them among %s; or either of these and the token store; or all five"
+              .formatted(String.join(", ", survivors));
     }
     List<String> needed = guard.elections.indispensableVoters();
     if (guard.engine.voters().size() == 4 && !needed.isEmpty()) {

@@ -63,6 +63,7 @@ final class Disks {
     if (victim.info.getStorage()
         && (withoutData.contains(victim) || withoutData.size() < fleet.shape.minority())) {
       withoutData.add(victim);
+      victim.noteLostData();
     }
     return !victim.info.getStorage() || withoutData.contains(victim);
   }

@@ -25,8 +25,10 @@ final class Operator {
   /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
   private static final long TRUST_AFTER_MILLIS = 30_000;
 
-  private static final long READ_STATUS_AFTER_MILLIS = 1_000;
-
+  private static final Pattern AWAITED_FOR_PROOF =
+      Pattern.compile("(?:no vote yet from|It needs) ([^.]+)\\. .*blank node");
+  private static final Pattern HOLDER = Pattern.compile("for (\\S+), which holds its token");
+  private static final Pattern HOLDERS_OF_A_TRUSTED_DISK = Pattern.compile("but (.+) must give up");
   private static final Pattern AWAITED = Pattern.compile("waiting to hear from (.+), or for");
 
   private final SimulatedCluster fleet;
@@ -35,6 +37,7 @@ final class Operator {
   private final Set<Computer> draining = new HashSet<>();
   private final List<Computer> lost = new ArrayList<>();
   private int purchases;
+  private boolean hasVouched;
 
   Operator(SimulatedCluster fleet, Clients clients, Disks disks) {
     this.fleet = fleet;
@@ -109,37 +112,30 @@ final class Operator {
     if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
       return;
     }
-    var needed = lost.stream().filter(this::isOneOfTwoVoters).toList();
+    var awaited = lost.stream().filter(this::isAwaitedForProof).toList();
+    var needed =
+        lost.stream()
+            .filter(
+                gone ->
+                    isOneOfTwoVoters(gone)
+                        || holdsAToken(gone)
+                        || (hasVouched && awaited.contains(gone)))
+            .toList();
     if (!needed.isEmpty()) {
       startBlank(needed);
-      afterFaults();
-      return;
+    } else if (!awaited.isEmpty()) {
+      vouch();
     }
-    if (lost.stream().noneMatch(this::makesAReplicaAskForHelp)) {
-      afterFaults();
-      return;
-    }
+    afterFaults();
+  }
+
+  private void vouch() {
+    hasVouched = true;
     fleet.world.trace(() -> "the operator vouches");
     fleet.world.reach(CoveragePoint.DISK_TRUSTED);
     fleet.all().stream()
         .filter(disks::hasItsData)
         .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
-    fleet.world.scheduler.after(READ_STATUS_AFTER_MILLIS, this::replaceGoneTokenHolders);
-  }
-
-  /** Any other wait is the cluster's to end. */
-  private boolean makesAReplicaAskForHelp(Computer gone) {
-    return reportsOfGroupsOn(gone)
-        .map(Log.Report::waitingFor)
-        .anyMatch(
-            reason -> reason.contains("gone for good") || reason.contains("unsafe-trust-disk"));
-  }
-
-  /** A trusted disk still waits for the holder of its token, or else for every other voter. */
-  private void replaceGoneTokenHolders() {
-    if (lost.stream().anyMatch(this::sharesAGroupWithADiskThatAwaitsItsHolder)) {
-      startBlank(List.copyOf(lost));
-    }
   }
 
   private void startBlank(List<Computer> gone) {
@@ -148,9 +144,23 @@ final class Operator {
     gone.forEach(Computer::revive);
   }
 
-  private boolean sharesAGroupWithADiskThatAwaitsItsHolder(Computer gone) {
+  /**
+   * Whether a status asks for this node, and the manual excuses that: a second machine has lost its
+   * power or its disk. Kills, clean stops and cuts are no excuse.
+   */
+  private boolean isAwaitedForProof(Computer gone) {
+    return isNamedBy(AWAITED_FOR_PROOF, gone)
+        && fleet.all().stream().anyMatch(other -> other != gone && other.hasEverLostItsProof());
+  }
+
+  private boolean holdsAToken(Computer gone) {
+    return isNamedBy(HOLDER, gone) || isNamedBy(HOLDERS_OF_A_TRUSTED_DISK, gone);
+  }
+
+  private boolean isNamedBy(Pattern wait, Computer gone) {
     return reportsOfGroupsOn(gone)
-        .anyMatch(it -> it.waitingFor().contains("must give up its token, and must count"));
+        .flatMap(report -> wait.matcher(report.waitingFor()).results())
+        .anyMatch(match -> List.of(match.group(1).split(", | and | or ")).contains(gone.id));
   }
 
   private Stream<Log.Report> reportsOfGroupsOn(Computer computer) {

@@ -50,6 +50,7 @@ public final class Computer {
   private @Nullable MemoryNode process;
   private long wallSkewMillis;
   private boolean retired;
+  private boolean lostItsProof;
   private Predicate<String> reach = _ -> true;
 
   Computer(String id, boolean storage, SimulatedCluster fleet) {
@@ -130,6 +131,7 @@ public final class Computer {
   /** Ends the process, and puts the node on another machine. Returns the one that it leaves. */
   public Machine moveTo(Machine next) {
     var left = leaveMachine();
+    lostItsProof = true;
     disk = next.disk();
     records = next.records();
     disk.setSyncMillis(usualSyncMillis);
@@ -189,6 +191,7 @@ public final class Computer {
   public void cutPower() {
     stop(MemoryNode::vanish);
     disk.cutPower();
+    lostItsProof = true;
   }
 
   /** It is switched off, and never comes back. */
@@ -213,6 +216,7 @@ public final class Computer {
 
   /** Replaces the data folder of a machine that is down. */
   public void restore(Backup backup) {
+    lostItsProof = true;
     disk.restore(backup.disk());
     records = backup.records().copy();
   }
@@ -243,6 +247,15 @@ public final class Computer {
 
   public boolean isUp() {
     return process != null;
+  }
+
+  /** Whether it has at some time lost its machine's marks or its data folder. */
+  public boolean hasEverLostItsProof() {
+    return lostItsProof;
+  }
+
+  public void noteLostData() {
+    lostItsProof = true;
   }
 
   public boolean isRetired() {
