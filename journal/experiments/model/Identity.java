@@ -39,6 +39,7 @@ public final class Identity {
     TWO_VERDICTS,
     SURVIVORS_BEFORE_THE_COMMIT,
     FREE_BEFORE_THE_COMMIT,
+    PROXY_REPLACES_A_SURVIVOR,
     COPY_NEEDS_ONE_HOLDER,
     ONE_OF_TWO_HOLDERS_IS_A_PROXY
   }
@@ -84,10 +85,10 @@ public final class Identity {
           new Bounds("proxies-absence", 1, 4, 0, 1, 1, 1, 3),
           new Bounds("store", 1, 2, 0, 1, 1, 3, 0),
           new Bounds("stored-proxies", 2, 2, 0, 1, 2, 1, 0),
-          new Bounds("stored-proxies-twice", 1, 2, 0, 1, 2, 2, 0),
-          new Bounds("stored-proxies-reboot", 2, 2, 1, 1, 2, 1, 0),
+          new Bounds("stored-proxies-twice", 1, 2, 0, 1, 1, 2, 0),
+          new Bounds("stored-proxies-reboot", 1, 2, 1, 1, 2, 1, 0),
           new Bounds("survivors", 2, 4, 0, 1, 2, 0, 0),
-          new Bounds("survivors-reboot", 2, 3, 1, 1, 2, 0, 0),
+          new Bounds("survivors-reboot", 1, 3, 1, 1, 2, 0, 0),
           new Bounds("survivors-absence", 1, 4, 0, 1, 1, 0, 2),
           new Bounds("stored-survivors", 1, 3, 0, 1, 1, 1, 0),
           new Bounds("holders", 2, 2, 0, 1, 2, 1, 0));
@@ -182,6 +183,7 @@ public final class Identity {
       case STORE_IS_NOT_SPENT, STORE_AND_PEER -> bounds.name.equals("store");
       case STORED_PROXY_FORGETS, STORE_PASSES_NOTHING_ON -> bounds.name.equals("stored-proxies");
       case TWO_VERDICTS, SURVIVORS_BEFORE_THE_COMMIT, FREE_BEFORE_THE_COMMIT -> bounds.name.equals("survivors");
+      case PROXY_REPLACES_A_SURVIVOR -> bounds.name.equals("stored-survivors");
       case COPY_NEEDS_ONE_HOLDER, ONE_OF_TWO_HOLDERS_IS_A_PROXY -> bounds.holders();
       default -> bounds.name.equals("stops");
     };
@@ -498,7 +500,9 @@ public final class Identity {
     int witnesses = nodes(proven) | proxies(s, m, proven, term + 1, true) | storedProxy(s, m, stored, term + 1, true);
     boolean majority = (s.get(m, STANDING) == PROVEN || bounds.proxies())
         && vouch(witnesses, others | 1 << m, log)
-        && (haveTheSurvivors(s, m, witnesses) || mistake == Mistake.TWO_VERDICTS);
+        && (haveTheSurvivors(s, m, witnesses) || mistake == Mistake.TWO_VERDICTS)
+        && (haveTheSurvivors(s, m, nodes(others | 1 << m))
+            || mistake == Mistake.TWO_VERDICTS || mistake == Mistake.PROXY_REPLACES_A_SURVIVOR);
     boolean unanimous = (electorate(s, m) & ~nodes(others | 1 << m)) == 0 && !isMajority(lost, log);
     if (!has(log.voters, m) || ++term > bounds.terms || log.length == bounds.entries
         || !(majority || unanimous)) {
@@ -656,7 +660,7 @@ public final class Identity {
       boolean ordinary = committed.changes == log.changes
           && ((log.voters | log.learners) & unheard & ~proxies) == 0
           && vouch(nodes(proven) | proxies, others | 1 << m, log)
-          && haveTheSurvivors(s, m, nodes(proven) | proxies);
+          && haveTheSurvivors(s, m, (nodes(proven) | proxies) & ~unheard);
       boolean unanimous = (s.get(m, ELECTORS) & 1 << newcomer) != 0 && (electorate(s, m) & unheard) == 0;
       if (ordinary || unanimous) {
         prove(s, newcomer);

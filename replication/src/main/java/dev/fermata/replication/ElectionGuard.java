@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import static java.util.stream.Collectors.toSet;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
@@ -325,7 +326,7 @@ final class ElectionGuard {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     } else if (hasMajority()) {
       Set<String> proven = provenVoters(binding);
-      guard.quorums.seekVerdictFor(proven, this::hasGranted);
+      guard.quorums.seekVerdictFor(proven, engine.voters().stream().filter(this::hasGranted).collect(toSet()));
       engine.voters().stream()
           .filter(voter -> !hasGranted(voter) && !proven.contains(voter))
           .forEach(voter -> guard.stopTokens.stored.askForVote(voter, binding));
@@ -349,7 +350,7 @@ final class ElectionGuard {
    */
   private boolean isWitnessed(boolean binding) {
     return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
-        || (hasMajority() && guard.quorums.areWitnesses(provenVoters(binding)));
+        || (guard.quorums.reachedByDisks(voter -> hasGranted(voter) ? 1 : 0) > 0 && guard.quorums.areWitnesses(provenVoters(binding)));
   }
 
   private boolean hasMajority() {

@@ -161,7 +161,7 @@ final class Leadership {
 
   /**
    * Asks for the proxies of silent voters while another waits for its admission. A proxy commits
-   * nothing, so an absentee that it has helped to admit may then need a verdict.
+   * nothing, so those that are up may also need a verdict.
    */
   private void turnToTheStore() {
     if (host.tokenStore() == null) {
@@ -184,8 +184,8 @@ final class Leadership {
       }
     }
     if (voters.stream().anyMatch(voter -> voter.proxyRound > 0 && !up.contains(voter))) {
-      var proven = up.stream().filter(voter -> voter.proven).map(voter -> voter.name);
-      guard.quorums.seekToCommitWith(Stream.concat(Stream.of(host.self), proven).collect(toSet()));
+      var names = up.stream().map(voter -> voter.name);
+      guard.quorums.seekToCommitWith(Stream.concat(Stream.of(host.self), names).collect(toSet()));
     }
   }
 

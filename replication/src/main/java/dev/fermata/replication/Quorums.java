@@ -82,6 +82,19 @@ final class Quorums {
     return reachedByMost(guard.engine.voters(), value);
   }
 
+  /**
+   * The same for enough disks, of any standing, that every unanimous vote hears two of them. For
+   * two survivors those are their own.
+   */
+  long reachedByDisks(ToLongFunction<String> value) {
+    return rules()
+        .namings()
+        .filter(naming -> naming.getVotersCount() == 2)
+        .filter(_ -> guard.host.enforces(Rule.TWO_SURVIVORS_STORE_EACH_TERM))
+        .mapToLong(naming -> allowedBy(naming, value))
+        .reduce(reachedByMajority(value), Math::min);
+  }
+
   long reachedByQuorum(ToLongFunction<String> value) {
     Rules rules = rules();
     return Math.min(
@@ -112,18 +125,19 @@ final class Quorums {
   }
 
   /** Asks for the verdict that would elect a candidate with these votes, if any would. */
-  void seekVerdictFor(Set<String> proven, Predicate<String> hasVoted) {
+  void seekVerdictFor(Set<String> proven, Set<String> all) {
     Rules rules = rules();
     if (proven.size() >= guard.engine.majority()) {
       seekToCommitWith(proven);
+      seekToCommitWith(all);
     } else if (rules.nameOnePair()
-        ? rules.latest.getVotersList().stream().allMatch(hasVoted)
+        ? all.containsAll(rules.latest.getVotersList())
         : rules.committed && rules.latest.getVotersCount() > 0 && allows(rules.latest, proven)) {
       rules.namings().forEach(naming -> verdicts.seek(naming, Verdict.UPHELD));
     }
   }
 
-  /** Asks for the verdict that would make these proven voters a quorum, if any would. */
+  /** Asks for the verdict that would make these voters a quorum, if any would. */
   void seekToCommitWith(Set<String> voters) {
     if (voters.size() >= guard.engine.majority()) {
       rules()

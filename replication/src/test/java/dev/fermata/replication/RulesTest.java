@@ -75,6 +75,8 @@ class RulesTest {
           new Scenario(3, RulesTest::redeemerAtTheStoreMeetsOldMachine, "lost write");
       case ABSENTEES_NEED_TWO_SURVIVORS ->
           new Scenario(5, RulesTest::absenteesMeetOldMachine, "term led twice");
+      case TWO_SURVIVORS_STORE_EACH_TERM ->
+          new Scenario(3, RulesTest::survivorForgetsAnElectionByProxy, "term led twice");
       case UNPROVEN_VOTES_NEED_UNANIMITY ->
           new Scenario(3, RulesTest::laggardMeetsEmptyDisk, "never whole again");
       case LOST_MAJORITY_WAITS -> new Scenario(3, RulesTest::bothCopiesAreWiped, "lost write");
@@ -309,6 +311,25 @@ class RulesTest {
   private static void redeemerAtTheStoreMeetsOldMachine(Script s) {
     s.addStore();
     redeemerMeetsOldMachine(s);
+  }
+
+  /** A, as B's proxy too, elects a leader with C. It loses its disk, and meets only B. */
+  private static void survivorForgetsAnElectionByProxy(Script s) {
+    s.addStore();
+    s.connect("AB");
+    s.dropAbsent(s.a, s.c);
+    s.store.reachable = false;
+    s.stopCleanly(s.b);
+    s.a.restart(MemoryDisk::crash);
+    s.connect("AC");
+    s.writeOn("AC");
+
+    s.connect("AB");
+    s.a.restart(MemoryDisk::wipe);
+    s.runFor(2000);
+    s.store.reachable = true;
+    s.b.start(false);
+    assertThat(s.writeOn("AB")).isTrue();
   }
 
   /** A and C elect a leader with B's new machine, and D and E another with its old one. */

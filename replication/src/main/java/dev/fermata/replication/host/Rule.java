@@ -55,6 +55,11 @@ public enum Rule {
    * One survivor and two absentees elect nobody, since the other two may have replaced that one.
    */
   ABSENTEES_NEED_TWO_SURVIVORS,
+  /**
+   * No proxy stands in for one of two survivors until their naming is void. The other could lose
+   * its disk, and the two would then be unanimous for a term that has had a leader.
+   */
+  TWO_SURVIVORS_STORE_EACH_TERM,
   /** Votes count if they include enough proven witnesses, or else are unanimous. */
   UNPROVEN_VOTES_NEED_UNANIMITY,
   /** Not even a unanimous vote counts if most of the voters know that they have lost data. */
