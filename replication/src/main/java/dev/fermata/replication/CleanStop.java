@@ -266,8 +266,8 @@ final class CleanStop {
     var own = StopTokens.token(stored ? StopTokens.STORE : holders.getFirst(), token).toBuilder();
     holders.stream().skip(1).forEach(own::addOtherHolders);
     log.stopWith(
-        (appoints ? own.setProxy(Proxy.getDefaultInstance()) : own).setMarked(true).build());
-    log.whenDurable(appoints ? () -> enter(Phase.APPOINTING) : this::end);
+        (appoints ? own.setProxy(Proxy.getDefaultInstance()) : own).setMarked(true).build(),
+        appoints ? () -> enter(Phase.APPOINTING) : this::end);
   }
 
   private Envelope.Builder deposit(String holder) {

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import static java.util.stream.Collectors.toSet;
+
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
@@ -326,7 +327,8 @@ final class ElectionGuard {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     } else if (hasMajority()) {
       Set<String> proven = provenVoters(binding);
-      guard.quorums.seekVerdictFor(proven, engine.voters().stream().filter(this::hasGranted).collect(toSet()));
+      guard.quorums.seekVerdictFor(
+          proven, engine.voters().stream().filter(this::hasGranted).collect(toSet()));
       engine.voters().stream()
           .filter(voter -> !hasGranted(voter) && !proven.contains(voter))
           .forEach(voter -> guard.stopTokens.stored.askForVote(voter, binding));
@@ -350,7 +352,8 @@ final class ElectionGuard {
    */
   private boolean isWitnessed(boolean binding) {
     return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
-        || (guard.quorums.reachedByDisks(voter -> hasGranted(voter) ? 1 : 0) > 0 && guard.quorums.areWitnesses(provenVoters(binding)));
+        || (guard.quorums.reachedByDisks(voter -> hasGranted(voter) ? 1 : 0) > 0
+            && guard.quorums.areWitnesses(provenVoters(binding)));
   }
 
   private boolean hasMajority() {

@@ -8,7 +8,6 @@ import dev.fermata.replication.schema.Survivors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 

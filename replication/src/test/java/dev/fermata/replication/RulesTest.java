@@ -57,6 +57,8 @@ class RulesTest {
           new Scenario(3, RulesTest::uncommittedRemovalMeetsEmptyDisk, "lost write");
       case TOKEN_REPLACES_MARK ->
           new Scenario(3, RulesTest::stoppedMachineMeetsItsCopy, "lost write");
+      case TOKEN_MOVES_ONLY_AFTER_ITS_MARK ->
+          new Scenario(3, RulesTest::stopIsKilledBeforeItsMark, "lost write");
       case TOKEN_IS_SPENT -> new Scenario(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
       case DEPOSIT_IS_FRESH -> new Scenario(3, RulesTest::depositIsDeliveredAgain, "lost write");
       case NEW_INCARNATION_DROPS_TOKEN ->
@@ -330,6 +332,27 @@ class RulesTest {
     s.store.reachable = true;
     s.b.start(false);
     assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  /** B's token has reached its disk, which moves on. Its first machine gets an earlier copy. */
+  private static void stopIsKilledBeforeItsMark(Script s) {
+    s.connect("AB");
+    s.runFor(10_000);
+    Image earlier = s.b.disk.image();
+    var mark = s.b.disk.mount(s.b.loop).mark(Server.GROUP);
+    s.b.stopCleanly(MemoryDisk::crash);
+    assertThat(s.runUntil(() -> !s.b.disk.mount(s.b.loop).mark(Server.GROUP).equals(mark), 4000))
+        .isTrue();
+    s.b.stop(_ -> {});
+    MemoryDisk first = s.b.replaceMachine(s.b.disk.image());
+    s.writeOn("AB");
+
+    first.restore(earlier);
+    first.mount(s.b.loop).mark(Server.GROUP, mark);
+    s.connect("BC");
+    s.runFor(10);
+    s.b.moveTo(first);
+    assertThat(s.writeOn("BC")).isTrue();
   }
 
   /** A and C elect a leader with B's new machine, and D and E another with its old one. */

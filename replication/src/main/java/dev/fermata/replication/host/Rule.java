@@ -24,6 +24,11 @@ public enum Rule {
   EVEN_UNANIMITY_HEARS_LEAVERS,
   /** A replica that leaves a token gives up its mark, or a copy of its disk would count as well. */
   TOKEN_REPLACES_MARK,
+  /**
+   * A token counts on another machine only once its write is marked. Until then the old mark would
+   * still prove a copy from before the stop.
+   */
+  TOKEN_MOVES_ONLY_AFTER_ITS_MARK,
   /** A token proves only one start, since a copy of the stopped disk has the same token. */
   TOKEN_IS_SPENT,
   /**

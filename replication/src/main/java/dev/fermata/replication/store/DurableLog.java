@@ -258,12 +258,17 @@ public final class DurableLog {
   }
 
   /** From now on this disk is proven by the token, and no longer by its machine's mark. */
-  public void stopWith(StopToken token) {
-    head.setOwnToken(token);
+  public void stopWith(StopToken token, Runnable durable) {
+    head.setOwnToken(token.toBuilder().setNeedsMark(true));
     if (host.enforces(Rule.TOKEN_REPLACES_MARK)) {
       head.setStanding(Standing.UNPROVEN);
     }
     write();
+    whenDurable(
+        () -> {
+          head.setOwnToken(token);
+          write().waiters.add(durable);
+        });
   }
 
   public List<StopToken> heldTokens() {

@@ -93,7 +93,10 @@ public final class Recovery {
       return;
     }
     if (found.hasOwnToken() && host.enforces(Rule.UNMARKED_DISK_NEEDS_ALL_HOLDERS)) {
-      head.setOwnToken(found.getOwnToken().toBuilder().clearMarked());
+      head.setOwnToken(head.getOwnToken().toBuilder().clearMarked());
+    }
+    if (found.getOwnToken().getNeedsMark() && host.enforces(Rule.TOKEN_MOVES_ONLY_AFTER_ITS_MARK)) {
+      head.setOwnToken(head.getOwnToken().toBuilder().clearValue());
     }
     if (mark != null && !MarkOrder.mayFollow(found, mark)) {
       lose("its disk is older than what it has acknowledged");
