@@ -163,7 +163,8 @@ final class Admissions {
                     : Math.max(f.proxyRound, f.proven ? admission.roundAnsweredBy(f) : 0));
     var stored = leadership.byVoter(Long.MAX_VALUE, admission::roundAnsweredBy);
     return Math.min(
-        guard.quorums.reachedByWitnesses(witnessed), guard.quorums.reachedByDisks(stored));
+        guard.quorums.reachedByWitnesses(witnessed),
+        Math.min(guard.quorums.reachedByMajority(stored), guard.quorums.storedByNamedPair(stored)));
   }
 
   /**

@@ -352,7 +352,8 @@ final class ElectionGuard {
    */
   private boolean isWitnessed(boolean binding) {
     return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
-        || (guard.quorums.reachedByDisks(voter -> hasGranted(voter) ? 1 : 0) > 0
+        || (hasMajority()
+            && guard.quorums.storedByNamedPair(voter -> hasGranted(voter) ? 1 : 0) > 0
             && guard.quorums.areWitnesses(provenVoters(binding)));
   }
 

@@ -81,17 +81,14 @@ final class Quorums {
     return reachedByMost(guard.engine.voters(), value);
   }
 
-  /**
-   * The same for enough disks, of any standing, that every unanimous vote hears two of them. For
-   * two survivors those are their own.
-   */
-  long reachedByDisks(ToLongFunction<String> value) {
+  /** Two survivors can be unanimous by themselves, so each term and fence must be on both disks. */
+  long storedByNamedPair(ToLongFunction<String> value) {
     return rules()
         .namings()
         .filter(naming -> naming.getVotersCount() == 2)
         .filter(_ -> guard.host.enforces(Rule.TWO_SURVIVORS_STORE_EACH_TERM))
         .mapToLong(naming -> allowedBy(naming, value))
-        .reduce(reachedByMajority(value), Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   long reachedByQuorum(ToLongFunction<String> value) {

@@ -3,6 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.memory.MemoryObjects;
+import dev.fermata.verification.known.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,6 +86,27 @@ class EvictionsTest {
 
       expectServiceWith(fleet, load, "n2", "n3", other);
     }
+  }
+
+  /** Had n2 been killed, it would have its mark. */
+  @Test
+  @KnownBug(number = 1108, failsWith = "n1, which holds its token")
+  void andTheLossOfAllWhoWereUpAtThatStop() {
+    loseAllWhoSawAStop(Fleet.founded(1, 3, 1, 3));
+  }
+
+  @Test
+  void withATokenStoreItSurvivesThatToo() {
+    loseAllWhoSawAStop(withTokenStore(3));
+  }
+
+  private static void loseAllWhoSawAStop(Fleet fleet) {
+    var load = new Load(fleet);
+    fleet.kill("n3");
+    fleet.stopCleanly("n2");
+    fleet.kill("n1");
+
+    expectServiceWith(fleet, load, "n2", "n3");
   }
 
   private static Fleet withTokenStore(int nodes) {
