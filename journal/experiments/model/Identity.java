@@ -68,7 +68,7 @@ public final class Identity {
 
     /** How often a log may name two survivors, or end that. A void naming is the same as none. */
     int namings() {
-      return name.contains("survivors") ? 2 : 0;
+      return name.contains("survivors") ? (store() ? 1 : 2) : 0;
     }
   }
 
@@ -89,8 +89,8 @@ public final class Identity {
           new Bounds("stored-proxies-reboot", 1, 2, 1, 1, 2, 1, 0),
           new Bounds("survivors", 2, 4, 0, 1, 2, 0, 0),
           new Bounds("survivors-reboot", 1, 3, 1, 1, 2, 0, 0),
-          new Bounds("survivors-absence", 1, 4, 0, 1, 1, 0, 2),
-          new Bounds("stored-survivors", 1, 3, 0, 1, 1, 1, 0),
+          new Bounds("survivors-absence", 1, 3, 0, 1, 1, 0, 2),
+          new Bounds("stored-survivors", 2, 2, 0, 1, 2, 1, 0),
           new Bounds("holders", 2, 2, 0, 1, 2, 1, 0));
 
   // The last three are the proxies in the store.
@@ -198,7 +198,21 @@ public final class Identity {
         start.set(m, LOG, first);
       }
       start.set(leader, LEADS, 1);
-      reach(start, "leads", leader, 0);
+      if (!bounds.name.equals("stored-survivors")) {
+        reach(start, "leads", leader, 0);
+        continue;
+      }
+      // This scenario is too large unless it begins with its naming committed.
+      for (int other : machines(0b111 & ~(1 << leader))) {
+        var naming = new Naming(1 << leader | 1 << other, 0, 0, 1);
+        State named = start.copy();
+        named.values[COMMITTED] = (short) intern(new Log(first, 0, 0b111, 0, 0, 0, naming));
+        for (int m = 0; m < 3; m++) {
+          named.set(m, LOG, named.values[COMMITTED]);
+          named.set(m, COMMIT, named.values[COMMITTED]);
+        }
+        reach(named, "leads, and has named itself and", leader, 1 << other);
+      }
     }
     while (violation == null && !queue.isEmpty()) {
       now = queue.element().state;
