@@ -152,7 +152,8 @@ public interface Log<C, R> {
    * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The
    * two that remain then each have every commit, so either can reboot. {@code moveTo} adds the
    * voter again once it answers; until then it cannot replace either. With a token store nobody is
-   * dropped: a bare majority of three or five becomes the survivors, of which one can then reboot. Idempotent.
+   * dropped: a bare majority of three or five becomes the survivors, of which one can then reboot.
+   * Idempotent.
    */
   default void dropAbsent(String voter) {}
 

@@ -2,10 +2,12 @@ package dev.fermata.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.schema.Mark;
@@ -50,8 +52,7 @@ final class Marks {
   static Marks open(Path folder, Path dataFolder) {
     try {
       PrivateFolders.createOrVerify(folder);
-      String key = Files.readString(BOOT_ID) + dataFolder;
-      Path file = folder.resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".marks");
+      Path file = folder.resolve(nameFor(Files.readString(BOOT_ID) + dataFolder));
       try (var channel = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
         // Allocate the memory now: failing to get a mapped page later would kill the process.
         channel.write(
@@ -71,8 +72,8 @@ final class Marks {
 
   /**
    * Records which node owns these marks, and deletes obsolete ones: those that the same node left
-   * for another folder, those that another node left for this one, and those of folders whose
-   * parent no longer exists.
+   * for another folder, and those of folders whose parent no longer exists. Those that another node
+   * left for this folder are put aside until it returns.
    */
   void claim(String identity) throws IOException {
     if (file == null) {
@@ -80,6 +81,7 @@ final class Marks {
     }
     var owner = readOwner(file);
     if (owner.size() == 2 && !owner.getFirst().equals(identity)) {
+      putAside(file, owner);
       // Backwards, since the last slot vouches that no mark of this boot is missing.
       for (int group = MAX_GROUPS - 1; group >= 0; group--) {
         set(group, Mark.getDefaultInstance());
@@ -87,6 +89,7 @@ final class Marks {
     }
     Files.writeString(
         ownerOf(file), identity + "\n" + dataFolder, CREATE, TRUNCATE_EXISTING, NOFOLLOW_LINKS);
+    takeBack(asideFor(file, identity));
     try (var all = Files.newDirectoryStream(file.resolveSibling("."), "*.marks")) {
       for (Path other : all) {
         if (!other.getFileName().equals(file.getFileName()) && isObsolete(other, identity)) {
@@ -95,6 +98,34 @@ final class Marks {
         }
       }
     }
+  }
+
+  private void putAside(Path own, List<String> owner) throws IOException {
+    Path aside = asideFor(own, owner.getFirst());
+    // A copy with an owner is whole, and the slots may have been cleared since.
+    if (Files.notExists(ownerOf(aside))) {
+      Files.copy(own, aside, REPLACE_EXISTING);
+      Files.writeString(ownerOf(aside), String.join("\n", owner));
+    }
+  }
+
+  private void takeBack(Path aside) throws IOException {
+    if (Files.exists(ownerOf(aside)) && Files.exists(aside)) {
+      var earlier = new Marks(ByteBuffer.wrap(Files.readAllBytes(aside)), null, dataFolder);
+      for (int group = 0; group < MAX_GROUPS; group++) {
+        set(group, requireNonNullElse(earlier.get(group), Mark.getDefaultInstance()));
+      }
+    }
+    Files.deleteIfExists(ownerOf(aside));
+    Files.deleteIfExists(aside);
+  }
+
+  private static Path asideFor(Path own, String identity) {
+    return own.resolveSibling(nameFor(own.getFileName() + identity));
+  }
+
+  private static String nameFor(String key) {
+    return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".marks";
   }
 
   private static boolean isObsolete(Path marks, String identity) {

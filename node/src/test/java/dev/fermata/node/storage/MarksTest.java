@@ -48,6 +48,22 @@ class MarksTest {
   }
 
   @Test
+  void thatNodeFindsItsLatestOnesWheneverItReturns() throws IOException {
+    var marks = Marks.open(folder, data);
+    marks.claim("n2");
+    marks.set(1, MARK);
+    marks.claim("n1");
+    assertThat(marks.get(0)).isEqualTo(MARK);
+    assertThat(marks.get(1)).isNull();
+
+    Mark later = MARK.toBuilder().setSerial(3).build();
+    marks.set(0, later);
+    marks.claim("n2");
+    marks.claim("n1");
+    assertThat(marks.get(0)).isEqualTo(later);
+  }
+
+  @Test
   void aFolderThatOthersCanWriteIsNotUsed() throws IOException {
     Files.setAttribute(folder, "unix:mode", 0777);
     expectUnused();
