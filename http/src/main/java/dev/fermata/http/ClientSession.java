@@ -146,6 +146,7 @@ public final class ClientSession extends Http2ConnectionHandler {
       decoderEnforceMaxRstFramesPerWindow(0, 0);
       encoderEnforceMaxRstFramesPerWindow(0, 0);
       gracefulShutdownTimeoutMillis(0);
+      flushPreface(false);
       return build();
     }
 
@@ -180,7 +181,7 @@ public final class ClientSession extends Http2ConnectionHandler {
     }
   }
 
-  private void flushNow() {
+  public void flushNow() {
     flushIsDue = false;
     unflushedBodyBytes = 0;
     if (context().channel().isActive()) {
@@ -198,6 +199,12 @@ public final class ClientSession extends Http2ConnectionHandler {
 
   public boolean hasRoom() {
     return !isSpent() && connection().local().canOpenStream();
+  }
+
+  /** Whether the server's settings allow a first request all that HTTP/2's defaults do. */
+  public boolean allowsEarlyRequests() {
+    return connection().local().maxActiveStreams() > 0
+        && encoder().flowController().initialWindowSize() >= DEFAULT_WINDOW_SIZE;
   }
 
   /** Whether a request would wait in this session, behind the bodies of others. */

@@ -44,6 +44,15 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   /** Whether the last connection spoke HTTP/2. A server may choose HTTP/1.1 in its place. */
   private boolean multiplexed;
 
+  /**
+   * Exclusive HTTP/2 connections whose calls have left before the server has said anything. They
+   * count as connecting, so a server that accepts none is sent only a few.
+   */
+  private final Set<ServiceConnection> ungreeted = new HashSet<>();
+
+  /** Whether the server is known to be there, and to take a request with a connection's preface. */
+  private boolean takesEarlyRequests;
+
   private int dialling;
   private boolean needsSuccessor;
   private boolean dispatchIsDue;
@@ -56,7 +65,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       StreamLimit streamLimit) {
     this.streamLimit = streamLimit;
     this.endpoint = endpoint;
-    this.multiplexed = endpoint.origin().multiplexed();
+    this.multiplexed = endpoint.origin().multiplexed() && !(endpoint.exclusive() && endpoint.origin().secure());
     this.connector = connector;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -94,7 +103,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         withRoom.remove(connection);
       }
     }
-    int connecting = dialling + unready.size();
+    int connecting = dialling + unready.size() + ungreeted.size();
     int wanted = Math.min(backlog() + (needsSuccessor ? 1 : 0), mayConnectAtOnce()) - connecting;
     needsSuccessor = false;
     // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
@@ -110,7 +119,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    * pool at most doubles.
    */
   private int mayConnectAtOnce() {
-    return multiplexed ? 1 : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
+    return multiplexed && !takesEarlyRequests ? 1 : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
 
   /**
@@ -159,16 +168,36 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     this.multiplexed = multiplexed;
     var connection =
         multiplexed
-            ? new Http2Connection(loop, this, streamLimit)
+            ? new Http2Connection(loop, this, streamLimit, endpoint.exclusive())
             : new Http1Connection(channel, loop, this);
     connections.add(connection);
     unready.add(connection);
     channel.pipeline().addLast(connection);
+    if (takesEarlyRequests && connection instanceof Http2Connection exclusive) {
+      ungreeted.add(exclusive);
+      exclusive.offerFirstWrite(this::dispatch);
+    }
+  }
+
+  @Override
+  public void greeted(ServiceConnection connection, boolean takesEarlyRequests) {
+    this.takesEarlyRequests = takesEarlyRequests;
+    ungreeted.remove(connection);
+    if (takesEarlyRequests) {
+      unready.remove(connection);
+    }
+  }
+
+  /** After a TLS handshake for HTTP/2, a server may go away before the first request has come. */
+  @Override
+  public boolean prefersHttp1() {
+    return endpoint.exclusive() && !multiplexed;
   }
 
   @Override
   public void refused(String why) {
     dialling--;
+    takesEarlyRequests = false;
     failOne(why);
   }
 
@@ -205,6 +234,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   public void closed(ServiceConnection connection, String why) {
     connections.remove(connection);
     withRoom.remove(connection);
+    takesEarlyRequests &= !ungreeted.remove(connection);
     if (unready.remove(connection)) {
       failOne(why);
     }

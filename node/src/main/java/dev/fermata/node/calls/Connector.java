@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 import static java.net.InetSocketAddress.createUnresolved;
 import static java.util.Objects.requireNonNullElse;
@@ -16,7 +17,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.proxy.ProxyHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.resolver.AddressResolver;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -35,7 +35,7 @@ final class Connector {
   private static final int PROBES = 4;
 
   /**
-   * An HTTP/1.1 connection holds up only its own call, so that may outlast a cut of two minutes.
+   * An unshared connection holds up only its own call, so that may outlast a cut of two minutes.
    */
   private static final int SERIAL_PROBE_SECONDS = 15;
 
@@ -47,6 +47,11 @@ final class Connector {
     void connected(Channel channel, boolean multiplexed);
 
     void refused(String why);
+
+    /** Whether a secure server is offered HTTP/2 only if it does not agree to HTTP/1.1. */
+    default boolean prefersHttp1() {
+      return false;
+    }
   }
 
   /** The handler until the connection is established. It closes the channel on any failure. */
@@ -106,13 +111,15 @@ final class Connector {
   private final class Attempt {
     private final Endpoint endpoint;
     private final Target origin;
-    private final @Nullable SslContext tls;
+    private final @Nullable ServiceTls tls;
     private final Listener listener;
+    private boolean withholdsHttp2;
 
     Attempt(Endpoint endpoint, @Nullable ServiceTls tls, Listener listener) {
       this.endpoint = endpoint;
       this.origin = endpoint.origin();
-      this.tls = tls == null ? null : tls.towards(origin);
+      this.tls = tls;
+      this.withholdsHttp2 = origin.multiplexed() && listener.prefersHttp1();
       this.listener = listener;
     }
 
@@ -158,16 +165,31 @@ final class Connector {
 
     private void secure(Channel channel) {
       if (tls == null || !channel.isActive()) {
-        handOver(channel, origin.multiplexed(), listener);
+        handOver(channel, endpoint, origin.multiplexed(), listener);
         return;
       }
-      var handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
+      var context = withholdsHttp2 ? tls.serial() : tls.towards(origin);
+      var handler = context.newHandler(channel.alloc(), origin.host(), origin.port());
       var pipeline = channel.pipeline();
       pipeline.addBefore(pipeline.context(CloseOnFailure.class).name(), null, handler);
       after(
           handler.handshakeFuture(),
-          () -> handOver(channel, HTTP_2.equals(handler.applicationProtocol()), listener),
-          this::refuse);
+          () -> negotiated(channel, handler.applicationProtocol()),
+          withholdsHttp2 ? _ -> offerHttp2(channel) : this::refuse);
+    }
+
+    private void negotiated(Channel channel, @Nullable String protocol) {
+      if (withholdsHttp2 && !HTTP_1_1.equals(protocol)) {
+        offerHttp2(channel);
+      } else {
+        handOver(channel, endpoint, HTTP_2.equals(protocol), listener);
+      }
+    }
+
+    private void offerHttp2(Channel declined) {
+      var _ = declined.close();
+      withholdsHttp2 = false;
+      resolve();
     }
 
     private void refuse(Throwable cause) {
@@ -188,17 +210,18 @@ final class Connector {
             });
   }
 
-  private static void handOver(Channel channel, boolean multiplexed, Listener listener) {
+  private static void handOver(Channel channel, Endpoint endpoint, boolean multiplexed, Listener listener) {
     if (channel.isActive()) {
       channel.pipeline().remove(CloseOnFailure.class);
       if (channel instanceof EpollSocketChannel socket) {
-        channel.pipeline().addFirst(new SendTimeout(socket, multiplexed));
-        int seconds = multiplexed ? PROBE_SECONDS : SERIAL_PROBE_SECONDS;
+        boolean shared = multiplexed && !endpoint.exclusive();
+        channel.pipeline().addFirst(new SendTimeout(socket, shared));
+        int seconds = shared ? PROBE_SECONDS : SERIAL_PROBE_SECONDS;
         socket
             .config()
             .setTcpKeepIdle(seconds)
             .setTcpKeepIntvl(seconds)
-            .setTcpKeepCnt(multiplexed ? PROBES : SERIAL_PROBES);
+            .setTcpKeepCnt(shared ? PROBES : SERIAL_PROBES);
       }
       listener.connected(channel, multiplexed);
     } else {

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import static dev.fermata.core.port.Invariants.invariant;
 import dev.fermata.http.ClientSession;
 import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
@@ -8,7 +9,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
 
-/** An HTTP/2 connection, which carries many calls at once. */
+/**
+ * An HTTP/2 connection, which carries many calls at once, or one once call.
+ *
+ * <p>A server may go away at any moment after it has read the preface, and its word that it has not
+ * acted on a request that crossed its GOAWAY cannot be trusted. So a once call has an
+ * <i>exclusive</i> connection, and leaves in the same write as the preface. Its pool allows that once
+ * another connection, which carries nothing, has shown the server's settings.
+ */
 final class Http2Connection extends ServiceConnection implements ClientSession.Listener {
   private static final int MAX_STREAMS = 10_000;
 
@@ -22,9 +30,18 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   private final ClientSession session;
   private final StreamLimit streamLimit;
 
-  /** No call is sent before the server's stream limit is known: a call beyond it would be lost. */
+  private final boolean exclusive;
+
+  /** Whether a call would still share the write of the preface. */
+  private boolean opening;
+
+  /** Whether that write is past, while a new connection could use it. */
+  private boolean missedOpening;
+
+  /** A call beyond the server's stream limit would be lost. */
   private boolean hasSettings;
 
+  private boolean greeted;
   private boolean hasSuccessor;
   private long answers;
   private int silentSweeps;
@@ -33,15 +50,26 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   /** True if a ping went unanswered, or a call timed out with no response to any call meanwhile. */
   private boolean silent;
 
-  Http2Connection(LaneLoop loop, Owner owner, StreamLimit streamLimit) {
+  Http2Connection(LaneLoop loop, Owner owner, StreamLimit streamLimit, boolean exclusive) {
     super(loop, owner);
     this.streamLimit = streamLimit;
+    this.exclusive = exclusive;
     this.session = ClientSession.of(loop, RequestHeaders::isUnindexed, this);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     context.pipeline().addBefore(context.name(), null, session);
+  }
+
+  /** Has room for one call while the task runs. It must follow {@link #handlerAdded} at once. */
+  void offerFirstWrite(Runnable dispatch) {
+    invariant(exclusive, "a call would leave early on a shared connection");
+    opening = true;
+    changed();
+    dispatch.run();
+    opening = false;
+    session.flushNow();
   }
 
   /**
@@ -53,7 +81,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
    * more. After that, TCP's own probes find out whether the server's machine is still there.
    */
   private void checkLiveness() {
-    boolean mayPing = !isIdle() && session.requestCount() > requestsAtLastPing;
+    boolean mayPing = !exclusive && !isIdle() && session.requestCount() > requestsAtLastPing;
     silentSweeps = mayPing || silentSweeps >= SWEEPS_UNTIL_PING ? silentSweeps + 1 : 0;
     if (silentSweeps == SWEEPS_UNTIL_PING) {
       requestsAtLastPing = session.requestCount();
@@ -81,7 +109,18 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     silentSweeps = 0;
+    if (hasSettings && !session.isSpent()) {
+      noteGreeting(); // No sooner, since a GOAWAY may have come with the settings.
+    }
     changed();
+  }
+
+  private void noteGreeting() {
+    if (exclusive && !greeted) {
+      greeted = true;
+      missedOpening = session.allowsEarlyRequests();
+      owner.greeted(this, missedOpening);
+    }
   }
 
   @Override
@@ -116,7 +155,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
 
   @Override
   boolean hasRoom() {
-    return hasSettings
+    return (exclusive ? opening || greeted : hasSettings)
         && !isSpent()
         && !isSuspected()
         && session.hasRoom()
@@ -128,6 +167,8 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   boolean isSpent() {
     return session.isSpent()
         || silent
+        || missedOpening
+        || (exclusive && session.requestCount() > 0)
         || isRetired()
         || streamLimit.isUsedUpBy(session.requestCount());
   }
@@ -135,7 +176,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   @Override
   boolean asksForSuccessor() {
     boolean asks =
-        !hasSuccessor && (retiresSoon() || streamLimit.isNearlyUsedUpBy(session.requestCount()));
+        !exclusive && !hasSuccessor && (retiresSoon() || streamLimit.isNearlyUsedUpBy(session.requestCount()));
     hasSuccessor |= asks;
     return asks;
   }
@@ -182,6 +223,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     @Override
     protected void begin(int status, Http2Headers headers) {
       answers++;
+      noteGreeting();
       pendingCall.begin(status, headers.get(HttpHeaderNames.CONTENT_TYPE), headers);
     }
 

@@ -27,7 +27,7 @@ public final class HttpCallTransport implements CallTransport {
   /** Calls of different kinds share no connections. */
   private enum Kind {
     USUAL,
-    /** Over HTTP/1.1 these need new connections, and would close the others' idle ones. */
+    /** These need new connections, and would close the others' idle ones. */
     ONCE,
     /** These must not wait behind the calls that wait for them. */
     UNBLOCKING;
@@ -188,14 +188,21 @@ public final class HttpCallTransport implements CallTransport {
     var target = Target.parse(service.baseUrl());
     var usable = credentials.usableBy(Namespace.of(service.name()));
     var endpoint = endpointOf(target, service.needsTunnel(), usable);
-    var kind = target.multiplexed() && service.kind() == Kind.ONCE ? Kind.USUAL : service.kind();
-    var owner = new Owner(endpoint, target.multiplexed() ? "" : service.name(), kind);
-    var pool = pools.computeIfAbsent(owner, this::open);
+    var pool = pools.computeIfAbsent(ownerOf(service, target, endpoint), this::open);
     return new Route(
         new RequestHeaders(
             target, usable.of(target), usable.closest(Signer.class, target), endpoint.forwarder()),
         pool,
         loginOf(usable.closest(OAuthClient.class, target), usable));
+  }
+
+  private static Owner ownerOf(Service service, Target target, Endpoint endpoint) {
+    if (service.kind() != Kind.ONCE) {
+      return new Owner(endpoint, target.multiplexed() ? "" : service.name(), service.kind());
+    }
+    return target.multiplexed() && target.believed()
+        ? new Owner(endpoint, "", Kind.USUAL)
+        : new Owner(endpoint.forOneCall(), service.name(), Kind.ONCE);
   }
 
   private @Nullable Login loginOf(@Nullable OAuthClient client, ServiceCredentials usable) {
@@ -209,7 +216,7 @@ public final class HttpCallTransport implements CallTransport {
     var proxy = proxies.of(target);
     boolean forwarded = proxy != null && !needsTunnel && !target.secure() && !target.multiplexed();
     return new Endpoint(
-        target.origin(), proxy, forwarded, usable.closest(ServiceTls.class, target));
+        target.origin(), proxy, forwarded, usable.closest(ServiceTls.class, target), false);
   }
 
   private ConnectionPool open(Owner owner) {

@@ -27,13 +27,13 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
       new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
 
   private final EpollSocketChannel socket;
-  private final boolean multiplexed;
+  private final boolean shared;
   private boolean watching;
   private int timeoutMillis = UNACKNOWLEDGED_MILLIS;
 
-  SendTimeout(EpollSocketChannel socket, boolean multiplexed) {
+  SendTimeout(EpollSocketChannel socket, boolean shared) {
     this.socket = socket;
-    this.multiplexed = multiplexed;
+    this.shared = shared;
   }
 
   private void probeOften() {
@@ -69,7 +69,7 @@ final class SendTimeout extends ChannelOutboundHandlerAdapter {
       probeOften();
     }
     // The timeout would also cut the keepalive probes short. After a flush, a check restores it.
-    boolean onlyWaits = !multiplexed && tcp.unacked() == 0 && tcp.backoff() == 0;
+    boolean onlyWaits = !shared && tcp.unacked() == 0 && tcp.backoff() == 0;
     int wanted = isBusy || onlyWaits ? 0 : UNACKNOWLEDGED_MILLIS;
     if (wanted != timeoutMillis) {
       timeoutMillis = wanted;

@@ -32,6 +32,13 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
 
     void closed(ServiceConnection connection, String why);
 
+    /**
+     * The server has sent its first settings on an exclusive HTTP/2 connection.
+     *
+     * @param takesEarlyRequests whether they allow all that a client may send before it has them
+     */
+    void greeted(ServiceConnection connection, boolean takesEarlyRequests);
+
     /** Takes back a call that the server did not process, to assign it again. */
     void offerAgain(PendingCall pendingCall);
   }

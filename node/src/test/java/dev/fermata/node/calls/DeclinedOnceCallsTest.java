@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HTTP/2 server answers one call, and declines the second after its handler has had it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -34,9 +35,9 @@ class DeclinedOnceCallsTest {
   private final AtomicInteger requests = new AtomicInteger();
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "2, 1", "0, 0"})
-  void itIsNotSentAgainAfterAGoAway(int error, int lastId) {
-    var result = secondCall(it -> it.connection().goAway(error, lastId));
+  @ValueSource(ints = {0, 2})
+  void itIsNotSentAgainAfterAGoAway(int error) {
+    var result = secondCall(it -> it.connection().goAway(error, 0));
 
     assertThat(((Broken) result).unsent()).isFalse();
     assertThat(requests).hasValue(2);
@@ -48,6 +49,24 @@ class DeclinedOnceCallsTest {
 
     assertThat(result).isEqualTo(new Broken("the stream was refused"));
     assertThat(requests).hasValue(2);
+  }
+
+  /** Node.js can act on the requests that follow the one in which it is told to go away. */
+  @Test
+  void aServerThatGoesAwayAtEachRequestIsSentNoneBehindIt() {
+    var server = vertx.createHttpServer().exceptionHandler(_ -> {});
+    server.requestHandler(
+        request -> {
+          requests.incrementAndGet();
+          request.connection().goAway(0, request.streamId());
+          request.response().end("{}");
+        });
+    var url = "h2c://127.0.0.1:" + server.listen(0, "127.0.0.1").await().actualPort();
+
+    var results = IntStream.range(0, 50).mapToObj(_ -> send(url)).toList();
+
+    assertThat(results).map(CompletableFuture::join).hasOnlyElementsOfType(Responded.class);
+    assertThat(requests).hasValue(50);
   }
 
   private Result secondCall(Consumer<HttpServerRequest> decline) {
@@ -67,11 +86,15 @@ class DeclinedOnceCallsTest {
   }
 
   private Result call(String url) {
+    return send(url).join();
+  }
+
+  private CompletableFuture<Result> send(String url) {
     var http = HttpOptions.getDefaultInstance();
     var post =
         new Post("bank", url, "pay", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, true);
     var result = new CompletableFuture<Result>();
     loop.execute(() -> transport.send(post, result::complete));
-    return result.join();
+    return result;
   }
 }

@@ -34,9 +34,8 @@ class ReloadedServersTest {
       new HttpCallTransport(loop, ServiceCredentials.NONE, 600);
   private final Map<String, CompletableFuture<Result>> calls = new LinkedHashMap<>();
 
-  /** Over HTTP/2 it takes the operator's word for nginx, and Apache breaks off calls anyway. */
   @ParameterizedTest
-  @CsvSource({"nginx, http, HUP", "nginx, h2c, HUP", "apache, http, USR1"})
+  @CsvSource({"nginx, http, HUP", "nginx, h2c, HUP", "apache, http, USR1", "apache, h2c, USR1"})
   void eachIsServedOnceAndAnsweredThroughReloads(String server, String scheme, String signal)
       throws Exception {
     try (var servers = new RealServers(folder)) {
@@ -44,8 +43,7 @@ class ReloadedServersTest {
       var url =
           scheme
               + "://127.0.0.1:"
-              + link.to(port)
-              + (scheme.equals("h2c") ? "#believe-refusals" : "");
+              + link.to(port);
       for (int i = 1; i <= 400; i++) {
         var _ = call(url);
         Thread.sleep(10);

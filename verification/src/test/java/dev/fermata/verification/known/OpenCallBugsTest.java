@@ -76,39 +76,6 @@ class OpenCallBugsTest {
     }
   }
 
-  /** The server really leaves it unread, as nginx does when it reloads. */
-  @Test
-  @KnownBug(number = 862, failsWith = "a call that crosses a GOAWAY")
-  void aOnceCallIsNotLostToAGoAway() {
-    var vertx = Vertx.vertx();
-    var requests = new AtomicInteger();
-    try (var threads = new Threads(1, Throwable::printStackTrace)) {
-      var bank = vertx.createHttpServer().exceptionHandler(_ -> {});
-      bank.requestHandler(
-          request -> {
-            if (requests.incrementAndGet() == 1) {
-              request.connection().goAway(0, 0);
-            } else {
-              request.response().end("{}");
-            }
-          });
-      var url = "h2c://127.0.0.1:" + bank.listen(0, "127.0.0.1").await().actualPort();
-      var loop = threads.loops().getFirst();
-      var http = HttpOptions.getDefaultInstance();
-      var post =
-          new Post("bank", url, "pay", "w", "k", "t", "", ByteString.EMPTY, 0, http, false, true);
-      var result = new CompletableFuture<Result>();
-
-      loop.execute(
-          () ->
-              new HttpCallTransport(loop, ServiceCredentials.NONE, 8).send(post, result::complete));
-
-      assertThat(result.join()).as("a call that crosses a GOAWAY").isInstanceOf(Responded.class);
-    } finally {
-      vertx.close().await();
-    }
-  }
-
   /** That attempt may yet report a {@code Retry-After}. */
   @Test
   @KnownBug(number = 1083, failsWith = "the calls that leave again")
