@@ -302,13 +302,35 @@ public final class Admin {
   }
 
   /**
-   * How many replicas a draining node still has. At 0 it can be stopped for good.
+   * What is left on a draining node.
+   *
+   * @param replicas how many it still has
+   * @param callsOut whether it may still have outside calls out, which would be lost with it
+   */
+  public record DrainStatus(int replicas, boolean callsOut) {
+    /** Whether its machine can be switched off. */
+    public boolean isDone() {
+      return replicas == 0 && !callsOut;
+    }
+  }
+
+  /**
+   * How many replicas a draining node still has. At 0 it can be stopped for good, with SIGTERM. It
+   * throws as {@link #drainStatus} does.
+   */
+  public int drainProgress(String node) {
+    return drainStatus(node).replicas();
+  }
+
+  /**
+   * Asks the control group what is left on a draining node.
    *
    * @throws RefusedException with 409 if it is not draining, and 410 if it is not in the cluster
    */
-  public int drainProgress(String node) {
+  public DrainStatus drainStatus(String node) {
     var path = "/v1/admin/drains/" + encode(node);
-    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class).required("replicas").asInt();
+    var left = requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
+    return new DrainStatus(left.required("replicas").asInt(), left.path("callsOut").asBoolean());
   }
 
   /** Stops all writes and returns after the last commit, or lets the cluster take writes again. */

@@ -1,5 +1,6 @@
 package dev.fermata.lane;
 
+import dev.fermata.core.control.Views;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.archive.FenceWatch;
 import dev.fermata.core.cluster.Admin;
@@ -402,7 +403,8 @@ public final class Lane implements Network.Receiver {
     followView();
     localReplicas.tick();
     counter.enrolIfNeeded();
-    if (nodeState.isStopping()) {
+    nodeState.noteCallsEnded(router.lane(), worker.hasEndedItsCalls());
+    if (nodeState.isStopping() || worker.isRetired()) {
       announceStop();
     }
     if (fenceWatch != null) {
@@ -424,6 +426,8 @@ public final class Lane implements Network.Receiver {
       return;
     }
     followedVersion = view.getVersion();
+    worker.setRetired(Views.isRetired(view, nodeState.self().getNode()));
+    nodeState.noteCallsEnded(router.lane(), worker.hasEndedItsCalls());
     localReplicas.follow(view);
     if (membership != null) {
       programLoader.prefetch(view);

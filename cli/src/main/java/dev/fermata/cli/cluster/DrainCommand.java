@@ -1,5 +1,6 @@
 package dev.fermata.cli.cluster;
 
+import dev.fermata.client.Admin.DrainStatus;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = {
-      "Moves all replicas off a node, and returns once it can be stopped for good.",
+      "Moves all replicas off a node, and waits for its once calls. It can then be switched off.",
       "Ctrl-C ends only the waiting."
     },
     footer = {"%nExample:", "  fermata drain n4"})
@@ -44,13 +45,9 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try (var client = cluster.connect()) {
       int left = client.admin().drain(node, !undo);
-      // Poll without repeating the request, so that an --undo from elsewhere is not overruled.
-      for (int told = 0; left > 0 && !undo && !noWait; left = replicasLeft(client)) {
-        if (left != told) {
-          Output.tell("%s still has %d replicas...", node, left);
-          told = left;
-        }
-        Thread.sleep(POLL_INTERVAL);
+      if (!undo && !noWait) {
+        awaitEnd(client);
+        left = 0;
       }
       var text =
           "%s has %d replicas, and is %sdraining.%n".formatted(node, left, undo ? "not " : "");
@@ -59,12 +56,25 @@ public final class DrainCommand implements Callable<Integer> {
     return 0;
   }
 
-  private int replicasLeft(Client client) {
+  /** Polls without repeating the request, so that an --undo from elsewhere is not overruled. */
+  private void awaitEnd(Client client) throws InterruptedException {
+    int told = -1;
+    for (var left = status(client); !left.isDone(); left = status(client)) {
+      if (left.replicas() != told) {
+        told = left.replicas();
+        Output.tell("%s %s...", node, told == 0 ? "ends its outside calls" : "still has " + told + " replicas");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private DrainStatus status(Client client) {
     try {
-      return client.admin().drainProgress(node);
+      return client.admin().drainStatus(node);
     } catch (RefusedException e) {
       if (e.status() == GONE) {
-        return 0; // A node leaves the cluster only once it has no replicas.
+        // A node leaves the cluster only once it is down, and has no replicas.
+return new DrainStatus(0, false);
       }
       throw e;
     }

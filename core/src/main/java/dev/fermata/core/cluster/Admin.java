@@ -254,6 +254,14 @@ public final class Admin {
     fromCurrentView(view -> replicasLeft(node, view), then);
   }
 
+  /**
+   * Whether switching a node off could lose an outside call. It goes by this lane's view, which is
+   * current just after {@link #drainProgress}.
+   */
+  public boolean mayHaveCallsOut(String node) {
+    return Views.node(jobs.router.view(), node).filter(it -> it.getUp() && !it.getCallsEnded()).isPresent();
+  }
+
   private static Outcome<Integer> replicasLeft(String node, View view) {
     var info = Views.node(view, node);
     if (info.isEmpty()) {

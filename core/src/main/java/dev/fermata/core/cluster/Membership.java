@@ -174,6 +174,7 @@ public final class Membership {
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
     var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
+    self.setCallsEnded(nodeState.hasEndedItsCalls());
     self.setMachine(machine).addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =
         Heartbeat.newBuilder()

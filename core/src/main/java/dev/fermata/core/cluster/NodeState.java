@@ -1,5 +1,7 @@
 package dev.fermata.core.cluster;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.archive.ArchiveLease;
@@ -61,6 +63,8 @@ public final class NodeState {
 
   /** For each group whose copy has found no room on the disk, when that was last so. */
   private final Map<Integer, Long> lackedRoomAtMillis = new ConcurrentSkipListMap<>();
+
+  private final Set<Integer> lanesWithoutCalls = ConcurrentHashMap.newKeySet();
 
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
@@ -336,6 +340,19 @@ public final class NodeState {
   /** Who leads a group, as far as the last heartbeat has told, or "". */
   String presumedLeader(View view, int group) {
     return actingLeaders.getOrDefault(group, view.getGroups(group).getPreferredLeader());
+  }
+
+  public void noteCallsEnded(int lane, boolean ended) {
+    if (ended) {
+      lanesWithoutCalls.add(lane);
+    } else {
+      lanesWithoutCalls.remove(lane);
+    }
+  }
+
+  /** Whether this node is retired, and switching it off would lose no outside call. */
+  boolean hasEndedItsCalls() {
+    return lanesWithoutCalls.size() == settings.lanes().count() && Views.isRetired(view(), self.getNode());
   }
 
   public boolean isStopping() {

@@ -129,6 +129,7 @@ final class ViewBuilder {
           .clearGroupsWithoutRoom()
           .addAllGroupsWithoutRoom(reported.getGroupsWithoutRoomList())
           .setStorage(reported.getStorage())
+          .setCallsEnded(reported.getCallsEnded() && known.getDraining())
           .setWorker(reported.getWorker() && !known.getDraining());
     }
     nodes.put(id, node.build());

@@ -62,6 +62,11 @@ public final class Views {
     return node.getUp() && !node.hasSlow() && !node.getDraining();
   }
 
+  /** Whether the node is draining and has no replica left, so that it takes no work at all. */
+  public static boolean isRetired(View view, String id) {
+    return node(view, id).filter(NodeInfo::getDraining).isPresent() && groupsOn(view, id).isEmpty();
+  }
+
   /** Whether the node should lead and run workflows, as far as its zone goes. */
   public static boolean isInPreferredZone(ViewOrBuilder view, NodeInfo node) {
     return view.getPreferredZonesCount() == 0

@@ -36,18 +36,20 @@ public final class Router {
       FailureDetector detector,
       Measurements measurements,
       StoppingNodes stopping,
+      ArrivedAnswers arrivedAnswers,
       Monitor monitor) {
     public Shared(Timings timings, Monitor monitor) {
       this(
           new FailureDetector(timings),
           new Measurements(timings.detector()),
-          new StoppingNodes(),
+          new StoppingNodes(), new ArrivedAnswers(),
           monitor);
     }
   }
 
   private final Owner self;
   private final Lanes lanes;
+  private final OverdueCalls overdueCalls;
   private final int lane;
   private final Loop loop;
   private final Monitor monitor;
@@ -68,6 +70,7 @@ public final class Router {
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network, Shared shared) {
     this.self = self;
     this.lanes = lanes;
+    this.overdueCalls = new OverdueCalls(this, self.getStart(), loop, shared.arrivedAnswers());
     this.lane = lane;
     this.loop = loop;
     this.monitor = shared.monitor();
@@ -107,6 +110,10 @@ public final class Router {
   /** Whether a shard that this lane leads has so many requests that it has them combined. */
   public boolean servesHotChannel() {
     return hosted.hotChannels.anyIsHot();
+  }
+
+  public OverdueCalls overdueCalls() {
+    return overdueCalls;
   }
 
   public Pinger pinger() {
@@ -300,6 +307,8 @@ public final class Router {
       case LEADING -> requests.onLeading(node, packet.getLeading());
       case PING -> pinger.onPing(node, packet);
       case STOPPING -> pinger.onStopping(node, packet.getStopping());
+      case OVERDUE -> overdueCalls.onQuestion(node, packet);
+      case UNANSWERED -> overdueCalls.onReply(node, packet.getId());
       case PONG -> pinger.onPong(node, packet.getPong());
       default -> {
         return false;

@@ -65,6 +65,7 @@ public final class Worker {
   private final ActiveRuns active;
   private boolean admissionIsDue;
   private boolean leaving;
+  private boolean retired;
 
   public Worker(
       Router router,
@@ -93,7 +94,7 @@ public final class Worker {
   }
 
   public void wake(Wake wake) {
-    if (leaving || router.view().getGroupsCount() == 0) {
+    if (leaving || retired || router.view().getGroupsCount() == 0) {
       return;
     }
     var id = wake.getWorkflow();
@@ -133,7 +134,7 @@ public final class Worker {
 
   private void admit() {
     admissionIsDue = false;
-    for (var next = active.admitNext(); next != null && !leaving; next = active.admitNext()) {
+    for (var next = active.admitNext(); next != null && !leaving && !retired; next = active.admitNext()) {
       var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
       run.memory.expectedBytes = next.bytes();
       wake(run, next.wake());
@@ -208,9 +209,34 @@ public final class Worker {
   /** Stops all runs, and calls back once the calls that this worker is sending have completed. */
   public void leave(Runnable then) {
     leaving = true;
+    stopRuns();
+    caller.drain(then);
+  }
+
+  /** A retired worker runs nothing and sends no new once call, as one that leaves, but can return. */
+  public void setRetired(boolean isRetired) {
+    boolean was = retired;
+    retired = isRetired;
+    if (retired && !was) {
+      stopRuns();
+      caller.dropUnwantedCalls();
+    } else if (!retired && !leaving) {
+      caller.cancelStop();
+    }
+  }
+
+  public boolean isRetired() {
+ return retired;
+}
+
+  /** Whether it is retired, and could be killed with no loss. */
+  public boolean hasEndedItsCalls() {
+    return retired && caller.hasNothingToLose();
+  }
+
+  private void stopRuns() {
     caller.beginToStop();
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
-    caller.drain(then);
   }
 
   /** See {@link Caller#awaitsAnswers}. */

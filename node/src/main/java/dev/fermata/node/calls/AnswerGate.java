@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static dev.fermata.core.admission.MemoryBudget.Use.ARRIVING_ANSWERS;
 import static dev.fermata.core.admission.MemoryBudget.Use.UNLOGGED_ANSWERS;
 
@@ -189,6 +190,7 @@ final class AnswerGate {
     }
   }
 
+  final ArrivedAnswers arrived;
   private final LaneLoop loop;
   private final MemoryBudget budget;
   private final Spool spool;
@@ -204,7 +206,8 @@ final class AnswerGate {
   private long promisedBytes;
   private boolean pollIsDue;
 
-  AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool) {
+  AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool, ArrivedAnswers arrived) {
+ this.arrived = arrived;
     this.loop = loop;
     this.budget = budget;
     this.spool = spool;

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.tuple.Namespace;
@@ -67,7 +68,7 @@ public final class HttpCallTransport implements CallTransport {
         Proxies.NONE,
         maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
-        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE));
+        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE), new ArrivedAnswers());
   }
 
   /**
@@ -81,8 +82,8 @@ public final class HttpCallTransport implements CallTransport {
       Proxies proxies,
       int maxSockets,
       MemoryBudget memory,
-      Spool spool) {
-    this(loop, credentials, proxies, maxSockets, memory, spool, new Logins());
+      Spool spool, ArrivedAnswers arrived) {
+    this(loop, credentials, proxies, maxSockets, memory, spool, arrived, new Logins());
   }
 
   private HttpCallTransport(
@@ -92,10 +93,10 @@ public final class HttpCallTransport implements CallTransport {
       int maxSockets,
       MemoryBudget memory,
       Spool spool,
-      Logins logins) {
+      ArrivedAnswers arrived, Logins logins) {
     this.logins = logins;
     this.memory = memory;
-    this.gate = new AnswerGate(loop, memory, spool);
+    this.gate = new AnswerGate(loop, memory, spool, arrived);
     this.connector = new Connector(loop);
     this.loop = loop;
     this.latest = credentials;
@@ -106,7 +107,7 @@ public final class HttpCallTransport implements CallTransport {
 
   /** A transport like this one for another lane of its node, with which it shares access tokens. */
   public HttpCallTransport forLane(LaneLoop other, Spool spool) {
-    return new HttpCallTransport(other, latest, proxies, maxSockets, memory, spool, logins);
+    return new HttpCallTransport(other, latest, proxies, maxSockets, memory, spool, gate.arrived, logins);
   }
 
   @Override

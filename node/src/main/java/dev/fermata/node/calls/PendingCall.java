@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -47,6 +48,7 @@ final class PendingCall {
   @Nullable String accessToken;
 
   private final LaneLoop loop;
+  private final ArrivedAnswers arrived;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private final long staleAtMillis;
@@ -61,7 +63,6 @@ final class PendingCall {
   private int refusals;
   private boolean over;
   private boolean reported;
-  private Loop.@Nullable Timer timeout;
 
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
@@ -77,6 +78,7 @@ final class PendingCall {
     this.requestHeaders = requestHeaders;
     this.loop = loop;
     this.answer = gate.newBuffer(post.service());
+    this.arrived = gate.arrived;
     this.then = then;
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
@@ -173,17 +175,18 @@ final class PendingCall {
     return List.of(header.setValue(type.toString()).build());
   }
 
-  /** The body has ended. Its connection can no longer fail the call, though its result may wait. */
+  /** The body has ended. Its result may wait, but the call can no longer fail or time out. */
   void answered(Predicate<ByteString> mayBeCut) {
     if (over) {
       return;
     }
     over = true;
-    answer.awaitPassage(() -> report(response(mayBeCut)));
-    if (!reported && giveUpAtMillis != Long.MAX_VALUE) {
-      // Its home no longer waits then, and lets another call take its place.
-      timeout = loop.after(giveUpAtMillis - loop.millis(), () -> report(timedOut()));
-    }
+    arrived.add(post.call());
+    answer.awaitPassage(
+        () -> {
+          report(response(mayBeCut));
+          loop.soon(() -> arrived.remove(post.call()));
+        });
   }
 
   private Result response(Predicate<ByteString> mayBeCut) {
@@ -247,9 +250,6 @@ final class PendingCall {
   private void report(Result result) {
     invariant(!reported, "a call to %s got a second result", post.service());
     reported = true;
-    if (timeout != null) {
-      timeout.cancel();
-    }
     answer.release();
     loop.soon(() -> then.accept(result));
   }

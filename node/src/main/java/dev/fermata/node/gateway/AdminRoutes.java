@@ -132,15 +132,19 @@ record AdminRoutes(
   }
 
   private void drain(Exchange exchange, boolean draining, Stamp stamp) {
-    admin.drain(exchange.subject(), draining, stamp, exchange.answering(AdminRoutes::replicasLeft));
+    admin.drain(exchange.subject(), draining, stamp, exchange.answering(it -> leftOn(exchange.subject(), it)));
   }
 
   private void drainProgress(Exchange exchange) {
-    admin.drainProgress(exchange.subject(), exchange.answering(AdminRoutes::replicasLeft));
+    admin.drainProgress(exchange.subject(), exchange.answering(it -> leftOn(exchange.subject(), it)));
   }
 
-  private static Documents.Fields replicasLeft(int replicas) {
-    return json -> json.writeNumberField("replicas", replicas);
+  private Documents.Fields leftOn(String node, int replicas) {
+    boolean callsOut = admin.mayHaveCallsOut(node);
+    return json -> {
+      json.writeNumberField("replicas", replicas);
+      json.writeBooleanField("callsOut", callsOut);
+    };
   }
 
   private void setReadOnly(Exchange exchange, boolean readOnly, Stamp stamp) {

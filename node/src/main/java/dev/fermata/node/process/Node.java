@@ -237,7 +237,7 @@ final class Node {
                 Proxies.ofThisProcess(),
                 shareOfSockets(),
                 nodeState.memory(),
-                spool)
+                spool, nodeState.routing().arrivedAnswers())
             : lastCallTransport.forLane(loop, spool);
     return lastCallTransport;
   }

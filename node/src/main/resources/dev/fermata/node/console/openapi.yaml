@@ -975,7 +975,8 @@ paths:
       operationId: drainProgress
       summary: Ask the control group how many replicas a draining node still has
       description: >-
-        At 0 the node can be stopped for good. The answer is 409 if the node is not draining, and 410
+        At 0, and without `callsOut`, the node can be switched off.
+        The answer is 409 if the node is not draining, and 410
         if the cluster has no such node, as when a drained one has been down for long.
       responses:
         '200': { $ref: '#/components/responses/Drain' }
@@ -1223,9 +1224,10 @@ components:
         application/json:
           schema:
             type: object
-            required: [replicas]
+            required: [replicas, callsOut]
             properties:
               replicas: { type: integer }
+              callsOut: { type: boolean, description: It may still have outside calls out that would be lost with it. }
     Healthy:
       description: It does.
       content:

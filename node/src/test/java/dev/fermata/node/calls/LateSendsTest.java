@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -119,7 +120,7 @@ class LateSendsTest {
     var connector = new Connector(loop, slow.asAddressResolver());
     var pool =
         new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
+    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var result = new CompletableFuture<Result>();
     var post = post(url, "late", 2);

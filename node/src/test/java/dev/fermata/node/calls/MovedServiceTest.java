@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -67,7 +68,7 @@ class MovedServiceTest {
   }
 
   private CompletableFuture<String> call(ConnectionPool pool, Target target) {
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
+    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
     var result = new CompletableFuture<Result>();

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -173,7 +174,7 @@ class RealServersTest {
     var url = "http://%s@127.0.0.1:%d".formatted(user, squid);
     var proxies = new Proxies(Map.of("http_proxy", url, "https_proxy", url));
     return new HttpCallTransport(
-        loop, credentials, proxies, 64, new MemoryBudget(Long.MAX_VALUE), new Spool(folder, 1));
+        loop, credentials, proxies, 64, new MemoryBudget(Long.MAX_VALUE), new Spool(folder, 1), new ArrivedAnswers());
   }
 
   private String call(HttpCallTransport transport, String scheme, String host) {

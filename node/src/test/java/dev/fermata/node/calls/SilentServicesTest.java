@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.rpc.ArrivedAnswers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -334,7 +335,7 @@ class SilentServicesTest {
     var http = HttpOptions.getDefaultInstance();
     var post = new Post("desk", "", "ask", "w", "k", "t", "", body, 0, http, false, once);
     var headers = new RequestHeaders(target, List.of());
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1));
+    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
     var result = new CompletableFuture<Result>();
     loop.execute(
         () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));

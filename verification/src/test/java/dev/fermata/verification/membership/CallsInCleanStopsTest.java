@@ -83,6 +83,38 @@ class CallsInCleanStopsTest {
     assertThat(later).allMatch(id -> status(id).getEnding().getCommitted());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 4"})
+  void aNodeCanBeSwitchedOffOnceItsDrainIsDone(long seed, int shards) {
+    found(seed, 4, shards);
+    var node = fleet.view().getGroups(1).getPreferredLeader();
+    leastMillis = SLOWEST_MILLIS / 2;
+    startSome(node);
+
+    fleet.awaitThat("it is empty", () -> fleet.drain(node).equals(new Outcome.Done<>(0)));
+    var admin = fleet.admin(node.equals("n1") ? "n2" : "n1");
+    assertThat(admin.mayHaveCallsOut(node)).isTrue();
+    assertThat(fleet.scheduler.runUntil(() -> !admin.mayHaveCallsOut(node), 2 * SLOWEST_MILLIS)).isTrue();
+    fleet.kill(node);
+    fleet.start(node);
+
+    assertEachWasWiredOnceAndCommitted();
+  }
+
+  @Test
+  void aNodeSendsCallsAgainOnceItsDrainIsUndone() {
+    found(1, 4, 4);
+    fleet.drain("n4");
+    fleet.awaitThat("it is done", () -> !fleet.admin("n1").mayHaveCallsOut("n4"));
+
+    fleet.<Outcome<Integer>>await(then -> fleet.admin("n1").drain("n4", false, then));
+    fleet.awaitRest();
+    startSome("n4");
+
+    assertThat(fleet.admin("n1").mayHaveCallsOut("n4")).isTrue();
+    assertEachWasWiredOnceAndCommitted();
+  }
+
   @Test
   void aStopDoesNotWaitForCallsThatNobodyWants() {
     found(1, 3, 3);

@@ -487,7 +487,7 @@ public final class Home {
     if (command.getVoterIsLive()) {
       workflow.calls().renewVoteTimeout(time);
     }
-    workflow.expire(time);
+    workflow.expire(command.hasExpireUntil() ? command.getExpireUntil() : time);
     return NOTHING;
   }
 

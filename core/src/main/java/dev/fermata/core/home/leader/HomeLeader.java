@@ -111,6 +111,7 @@ public final class HomeLeader implements Home.Listener {
             homeLog,
             loop,
             slices,
+            router.overdueCalls(),
             lane::answerDelayMillis,
             this::changed,
             dispatcher::isLive);

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.rpc.OverdueCalls;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a workflow with a deadline has a timer in memory that is no later than the
  * deadline, or has an entry in the index beyond the cursor, or is not yet written and has a
  * deadline beyond the horizon.
+ *
+ * <p>Invariant: a call that is being sent times out only on its sender's word, given after the
+ * deadline, that no response to it waits to be recorded.
  */
 final class TimerQueue implements LeaderTask {
   /** How many entries one task reads, and how many timeouts may be in the log at once. */
@@ -38,6 +42,7 @@ final class TimerQueue implements LeaderTask {
   private final HomeLog homeLog;
   private final Loop loop;
   private final Slices slices;
+  private final OverdueCalls overdueCalls;
   private final LongSupplier answerDelayMillis;
   private final Consumer<WorkflowState> activate;
 
@@ -59,6 +64,7 @@ final class TimerQueue implements LeaderTask {
   /** The last entry of the index that has been read. */
   private Due cursor = new Due(SuspendedIndex.NOW, "");
 
+  private boolean closed;
   private boolean reading;
   private int expiring;
   private Loop.@Nullable Timer timer;
@@ -69,6 +75,7 @@ final class TimerQueue implements LeaderTask {
       HomeLog homeLog,
       Loop loop,
       Slices slices,
+      OverdueCalls overdueCalls,
       LongSupplier answerDelayMillis,
       Consumer<WorkflowState> activate,
       Predicate<String> isLive) {
@@ -77,6 +84,7 @@ final class TimerQueue implements LeaderTask {
     this.homeLog = homeLog;
     this.loop = loop;
     this.slices = slices;
+    this.overdueCalls = overdueCalls;
     this.answerDelayMillis = answerDelayMillis;
     this.activate = activate;
   }
@@ -117,6 +125,11 @@ final class TimerQueue implements LeaderTask {
 
   @Override
   public void close() {
+    closed = true;
+    cancelTimer();
+  }
+
+  private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
     }
@@ -184,7 +197,7 @@ final class TimerQueue implements LeaderTask {
 
   private void scheduleBy(long deadline) {
     if (deadline < timerAt) {
-      close();
+      cancelTimer();
       long sleep =
           Math.clamp(deadline - answeredUntil(), 1, loop.timings().workflow().timerLookaheadMillis);
       timerAt = Math.min(deadline, answeredUntil() + sleep);
@@ -207,14 +220,23 @@ final class TimerQueue implements LeaderTask {
       if (workflow != null && deadline > now) {
         onChange(workflow);
       } else if (workflow != null && deadline != 0) {
-        expiring++;
-        var voter = workflow.calls().awaitedVoter();
-        var command = HomeCommand.newBuilder().setVoterIsLive(voter != null && isLive.test(voter));
-        homeLog.propose(command.setExpire(id).build(), _ -> onExpired());
+        set(id, now + loop.timings().workflow().overduePollMillis);
+        overdueCalls.ifUnanswered(workflow.calls().overdueBySender(now), () -> expire(id, now));
       }
     }
     timerAt = Long.MAX_VALUE;
     scheduleNext();
+  }
+
+  private void expire(String id, long until) {
+    var workflow = closed || expiring >= SLICE ? null : workflows.find(id);
+    if (workflow != null && byWorkflow.containsKey(id)) {
+      clear(id);
+      expiring++;
+      var voter = workflow.calls().awaitedVoter();
+      var command = HomeCommand.newBuilder().setVoterIsLive(voter != null && isLive.test(voter));
+      homeLog.propose(command.setExpire(id).setExpireUntil(until).build(), _ -> onExpired());
+    }
   }
 
   private void onExpired() {

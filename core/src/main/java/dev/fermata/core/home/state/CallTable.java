@@ -1,5 +1,7 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.service.IdempotencyKeys;
+import java.util.LinkedHashMap;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -139,6 +141,18 @@ public final class CallTable {
       }
     }
     return owners;
+  }
+
+  /** By node, the {@code Fermata-Call} of each call that is being sent, and due by this time. */
+  public Map<String, List<String>> overdueBySender(long time) {
+    var overdue = new LinkedHashMap<String, List<String>>();
+    for (var entry : open) {
+      var owner = entry.delivery == null ? null : entry.delivery.owner();
+      if (owner != null && entry.deadline != 0 && entry.deadline <= time) {
+        overdue.computeIfAbsent(owner.getNode(), _ -> new ArrayList<>()).add(IdempotencyKeys.of(entry.call));
+      }
+    }
+    return overdue;
   }
 
   boolean isSending() {

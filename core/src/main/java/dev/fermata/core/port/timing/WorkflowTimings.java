@@ -76,6 +76,9 @@ public final class WorkflowTimings extends TimingGroup {
   /** How long a home waits for a worker to take on a call before it asks again. */
   public final long callResendMillis = vary(1_000);
 
+  /** How often a home asks the sender of an overdue call whether it still holds an answer. */
+  public final long overduePollMillis = vary(250);
+
   /**
    * The longest that the report of a keyed call's 202 waits for another answer of its workflow. If
    * the sender dies meanwhile the call is sent again, so the wait is short.

@@ -362,6 +362,10 @@ public final class Caller {
     awaitingChecks.clear();
   }
 
+  public void cancelStop() {
+    stopping = false;
+  }
+
   /** Calls back once it is drained, or once the homes have had their time to record answers. */
   public void drain(Runnable then) {
     onceCalls.watch();
@@ -379,6 +383,16 @@ public final class Caller {
     }
   }
 
+  /** Whether the end of this process would lose neither a once call nor an answer. */
+  public boolean hasNothingToLose() {
+    return openRequests == 0 && arrived.isEmpty() && onceCalls.isEmpty();
+  }
+
+  /** See {@link OnceCalls#watch}. */
+  public void dropUnwantedCalls() {
+    onceCalls.watch();
+  }
+
   /** Whether a once call is out, or its answer may still be on its way to its home. */
   public boolean awaitsAnswers() {
     return !onceCalls.isEmpty() || (onceCalls.areRecent() && openRequests + arrived.size() > 0);
@@ -390,10 +404,7 @@ public final class Caller {
    */
   public boolean isDrained(long stopBeganAtMillis, long slowMillis) {
     long waitedMillis = loop.millis() - Math.max(lastFirstSendAt, stopBeganAtMillis);
-    return openRequests == 0
-        && arrived.isEmpty()
-        && onceCalls.isEmpty()
-        && (inFlight == 0 || waitedMillis > slowMillis);
+    return hasNothingToLose() && (inFlight == 0 || waitedMillis > slowMillis);
   }
 
   private void post(Grant grant, String baseUrl) {
@@ -461,6 +472,7 @@ public final class Caller {
       loop.soon(this::deliverArrived);
     }
     var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
+    router.overdueCalls().arrived().add(IdempotencyKeys.of(answer.getCall()));
     input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
     if (answer.getSerializedSize() > SHARED_BYTES || input.getAnswersCount() == MAX_TOGETHER) {
       arrived.remove(workflow);
@@ -477,7 +489,13 @@ public final class Caller {
     var request = HomeRequest.newBuilder().setInput(input);
     long bytes = request.getInput().getSerializedSize();
     unlogged.add(bytes);
-    router.askHome(input.getWorkflow(), request, counted(_ -> unlogged.add(-bytes)));
+    var calls = input.getAnswersList().stream().map(it -> IdempotencyKeys.of(it.getCall())).toList();
+    Consumer<HomeResponse> recorded =
+        _ -> {
+          unlogged.add(-bytes);
+          calls.forEach(router.overdueCalls().arrived()::remove);
+        };
+    router.askHome(input.getWorkflow(), request, counted(recorded));
   }
 
   /** Converts a call's result into a report for the home, which alone decides whether to retry. */

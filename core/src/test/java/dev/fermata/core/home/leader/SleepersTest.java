@@ -295,6 +295,7 @@ class SleepersTest {
             this,
             rig.loop,
             slices,
+            rig.router.overdueCalls(),
             rig.scheduler::answerDelayMillis,
             add(activated),
             _ -> false);
