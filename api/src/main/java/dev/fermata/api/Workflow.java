@@ -50,9 +50,9 @@ public @interface Workflow {
   /**
    * A service and its operation, such as {@code "office/ended"}, that are told of every ending:
    * commits, aborts and cancels. The call has the workflow's {@code id}, {@code type}, {@code
-   * state}, {@code position}, {@code result}, {@code reason}, {@code detail} and {@code labels}.
-   * Like an after-commit call, it is keyed and is sent until it is accepted or refused. A refusal
-   * is kept as {@code failed}, for an operator to resend.
+   * state}, {@code position}, {@code result}, {@code reason}, {@code detail} and {@code labels}. It
+   * is keyed, and is sent until it is accepted. After a 409, a posted failure or the end of its
+   * key's lifetime it waits for an operator.
    */
   String onEnd() default "";
 }

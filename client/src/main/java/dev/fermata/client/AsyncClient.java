@@ -115,8 +115,9 @@ public final class AsyncClient {
 
   /** The same, but it leaves the workflow alone unless the condition is true. */
   public CompletableFuture<Status> cancel(String id, Condition condition) {
-    return requests.askAsync(
-        id, "DELETE", workflow(id) + condition.query(), null, TO_ANSWER, Status.class);
+    return condition.equals(Condition.NONE)
+        ? cancel(id)
+        : requests.changeAsync("DELETE", workflow(id) + condition.query(), Status.class);
   }
 
   /** The same, but it leaves the workflow alone unless that is paused for this reason. */

@@ -63,16 +63,24 @@ record Requests(Nodes nodes, boolean continues) {
 
   /** All tries carry one stamp, by which the cluster knows a try that comes late. */
   byte[] sendStamped(String method, String path, String type, byte[] body, Duration timeout) {
-    long beganNanos = System.nanoTime();
-    var stamp = newStamp();
-    var separator = path.endsWith("?") ? "" : path.contains("?") ? "&" : "?";
-    var target = path + separator + "stamp=" + encode(stamp);
-    var request = new Request(method, target, type, body, timeout, null);
-    return Futures.block(nodes.change(request, beganNanos));
+    return Futures.block(sendStampedAsync(method, path, type, body, timeout));
   }
 
-  private String newStamp() {
-    return ask("POST", "/v1/stamps", null, TO_ANSWER, JsonNode.class).required("stamp").asText();
+  <T> CompletableFuture<T> changeAsync(String method, String path, Class<T> answer) {
+    var sent = sendStampedAsync(method, path, "application/json", new byte[0], TO_ANSWER);
+    return Futures.map(sent, body -> parse(body, answer));
+  }
+
+  private CompletableFuture<byte[]> sendStampedAsync(
+      String method, String path, String type, byte[] body, Duration timeout) {
+    long beganNanos = System.nanoTime();
+    var separator = path.endsWith("?") ? "" : path.contains("?") ? "&" : "?";
+    return Futures.flatMap(
+        askAsync(null, "POST", "/v1/stamps", null, TO_ANSWER, JsonNode.class),
+        given -> {
+          var target = path + separator + "stamp=" + encode(given.required("stamp").asText());
+          return nodes.change(new Request(method, target, type, body, timeout, null), beganNanos);
+        });
   }
 
   byte[] send(String method, String path, String type, byte[] body, Duration timeout) {

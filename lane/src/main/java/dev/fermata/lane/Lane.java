@@ -1,6 +1,5 @@
 package dev.fermata.lane;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.archive.FenceWatch;
 import dev.fermata.core.cluster.Admin;
@@ -13,6 +12,7 @@ import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
+import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Inspector;

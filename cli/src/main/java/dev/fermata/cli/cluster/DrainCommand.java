@@ -1,8 +1,8 @@
 package dev.fermata.cli.cluster;
 
-import dev.fermata.client.Admin.DrainStatus;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.client.Admin.DrainStatus;
 import dev.fermata.client.Client;
 import dev.fermata.client.RefusedException;
 import java.time.Duration;
@@ -62,7 +62,9 @@ public final class DrainCommand implements Callable<Integer> {
     for (var left = status(client); !left.isDone(); left = status(client)) {
       if (left.replicas() != told) {
         told = left.replicas();
-        Output.tell("%s %s...", node, told == 0 ? "ends its outside calls" : "still has " + told + " replicas");
+        Output.tell(
+            "%s %s...",
+            node, told == 0 ? "ends its outside calls" : "still has " + told + " replicas");
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -74,7 +76,7 @@ public final class DrainCommand implements Callable<Integer> {
     } catch (RefusedException e) {
       if (e.status() == GONE) {
         // A node leaves the cluster only once it is down, and has no replicas.
-return new DrainStatus(0, false);
+        return new DrainStatus(0, false);
       }
       throw e;
     }

@@ -9,11 +9,12 @@ import dev.fermata.cli.text.CallText;
 import dev.fermata.client.Client;
 import dev.fermata.client.RefusedException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +30,6 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  fermata calls --state failed --service shipper"})
 public final class CallsCommand implements Callable<Integer> {
   private static final int AT_ONCE = 32;
-  private static final int MAX_PASSES = 20;
 
   private record Listed(String workflow, String key) {}
 
@@ -48,18 +48,14 @@ public final class CallsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      var found = new ArrayList<JsonNode>();
+      var found = new LinkedHashMap<Listed, JsonNode>();
       try {
-        forEachPage(
-            client,
-            state,
-            service,
-            page -> {
-              found.addAll(page);
-              return found.size() <= limit;
-            });
+        if (state == null) {
+          var _ = list(client, "failed", service, limit, found); // So that these come first.
+        }
+        requireComplete(list(client, state, service, limit, found));
       } finally {
-        output.print(found.stream().limit(limit).toList(), CallText::list);
+        output.print(found.values().stream().limit(limit).toList(), CallText::list);
       }
       if (found.size() > limit) {
         Output.tell("There are more. Raise --limit, or give a --service.");
@@ -69,22 +65,28 @@ public final class CallsCommand implements Callable<Integer> {
   }
 
   /**
-   * Passes pages to the reader until it returns false. Throws at the end if a shard was missing.
+   * Adds calls until there are more than the limit, and returns the shards that were missing. A
+   * call may be on several pages.
    */
-  private static void forEachPage(
+  private static Set<Integer> list(
       Client client,
       @Nullable String state,
       @Nullable String service,
-      Predicate<List<JsonNode>> reader) {
+      int limit,
+      Map<Listed, JsonNode> found) {
     var silent = new TreeSet<Integer>();
-    for (var after = ""; after != null; ) {
+    for (var after = ""; after != null && found.size() <= limit; ) {
       var page = client.calls(state, service, after);
       page.path("silent").forEach(shard -> silent.add(shard.asInt()));
-      after =
-          reader.test(page.path("calls").valueStream().toList())
-              ? page.path("next").textValue()
-              : null;
+      for (var call : page.path("calls")) {
+        found.put(new Listed(call.path("workflow").asText(), call.path("key").asText()), call);
+      }
+      after = page.path("next").textValue();
     }
+    return silent;
+  }
+
+  private static void requireComplete(Set<Integer> silent) {
     if (!silent.isEmpty()) {
       throw new IllegalStateException(
           "Shards "
@@ -115,15 +117,9 @@ public final class CallsCommand implements Callable<Integer> {
 
     @Mixin private ClusterUrls cluster = new ClusterUrls();
 
-    private long resolved;
-
     abstract void resolve(Client client, String id, @Nullable String key);
 
     abstract String verb();
-
-    boolean mustLeaveNone() {
-      return false;
-    }
 
     String state() {
       return "failed";
@@ -152,43 +148,16 @@ public final class CallsCommand implements Callable<Integer> {
       return 0;
     }
 
-    /**
-     * A list of several pages can miss a call that moves in it, but one of a single page cannot.
-     */
+    /** Lists all calls first, since a resent call that fails again would be listed again. */
     private void resolveAll(Client client) {
-      boolean mayHaveMissed = resolveListed(client) > 1 && mustLeaveNone();
-      for (int pass = 1; mayHaveMissed && pass < MAX_PASSES; pass++) {
-        mayHaveMissed = resolveListed(client) > 1;
-      }
-      System.out.printf("%s %,d calls.%n", verb(), resolved);
-      if (mayHaveMissed) {
-        throw new IllegalStateException("More keep coming, so some are left.");
-      }
-    }
-
-    /**
-     * Returns the number of pages. Lists all calls first, since a resent call that fails again
-     * would otherwise be listed again.
-     */
-    private int resolveListed(Client client) {
-      var calls = new ArrayList<Listed>();
-      var pages = new AtomicInteger();
-      forEachPage(
-          client,
-          state(),
-          service,
-          page -> {
-            pages.incrementAndGet();
-            page.forEach(
-                it -> calls.add(new Listed(it.path("workflow").asText(), it.path("key").asText())));
-            return true;
-          });
-      var byWorkflow = calls.stream().collect(groupingBy(Listed::workflow)).values();
-      resolved +=
+      var calls = new LinkedHashMap<Listed, JsonNode>();
+      requireComplete(list(client, state(), service, Integer.MAX_VALUE, calls));
+      var byWorkflow = calls.keySet().stream().collect(groupingBy(Listed::workflow)).values();
+      long resolved =
           byWorkflow.stream()
               .gather(Gatherers.mapConcurrent(AT_ONCE, some -> resolveInTurn(client, some)))
               .reduce(0L, Long::sum);
-      return pages.get();
+      System.out.printf("%s %,d calls.%n", verb(), resolved);
     }
 
     /**
@@ -245,11 +214,6 @@ public final class CallsCommand implements Callable<Integer> {
         description =
             "With ids: also those that are pending. With --all: those in place of the failed.")
     private boolean pending;
-
-    @Override
-    boolean mustLeaveNone() {
-      return true;
-    }
 
     @Override
     void resolve(Client client, String id, @Nullable String key) {

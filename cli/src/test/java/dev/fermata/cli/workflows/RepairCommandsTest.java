@@ -20,14 +20,14 @@ class RepairCommandsTest {
   private static final String STATUS = "{'id': 'w', 'result': null, %s}";
 
   @Test
-  void discardingAllFindsACallThatMovedBehindTheCursor() throws Exception {
+  void discardingAllMeetsACallOnceThoughItIsOnTwoPages() throws Exception {
     var page = "{'calls': [{'workflow': '%s', 'key': 'k'}], 'next': %s}";
     var pages =
         new ArrayDeque<>(
             List.of(
                 page.formatted("a", "'more'"),
-                page.formatted("b", "null"),
-                page.formatted("moved", "null")));
+                page.formatted("b", "'more'"),
+                page.formatted("a", "null")));
     var discarded = new CopyOnWriteArrayList<String>();
     UnaryOperator<String> node =
         path -> {
@@ -39,7 +39,7 @@ class RepairCommandsTest {
         };
 
     assertThat(run(node, new CallsCommand.Discard(), "--all", "--pending")).isZero();
-    assertThat(discarded).containsExactlyInAnyOrder("a", "b", "moved");
+    assertThat(discarded).containsExactlyInAnyOrder("a", "b");
   }
 
   @Test

@@ -259,7 +259,9 @@ public final class Admin {
    * current just after {@link #drainProgress}.
    */
   public boolean mayHaveCallsOut(String node) {
-    return Views.node(jobs.router.view(), node).filter(it -> it.getUp() && !it.getCallsEnded()).isPresent();
+    return Views.node(jobs.router.view(), node)
+        .filter(it -> it.getUp() && !it.getCallsEnded())
+        .isPresent();
   }
 
   private static Outcome<Integer> replicasLeft(String node, View view) {

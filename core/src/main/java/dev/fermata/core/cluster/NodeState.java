@@ -1,7 +1,5 @@
 package dev.fermata.core.cluster;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.archive.ArchiveLease;
@@ -22,7 +20,9 @@ import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -352,7 +352,8 @@ public final class NodeState {
 
   /** Whether this node is retired, and switching it off would lose no outside call. */
   boolean hasEndedItsCalls() {
-    return lanesWithoutCalls.size() == settings.lanes().count() && Views.isRetired(view(), self.getNode());
+    return lanesWithoutCalls.size() == settings.lanes().count()
+        && Views.isRetired(view(), self.getNode());
   }
 
   public boolean isStopping() {

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the undelivered calls of all shards: failed ones first, then by service. It is not a
- * snapshot, so a call that is retried between two pages may be on both or on neither.
+ * One page of the undelivered calls of all shards: by service, and then by due time. It is not a
+ * snapshot, so a call that is retried between two pages may be on both, but none is missed.
  *
  * @param next the cursor for the next page; null after the last
  * @param silent the shards whose calls are missing

@@ -42,7 +42,8 @@ public final class Router {
       this(
           new FailureDetector(timings),
           new Measurements(timings.detector()),
-          new StoppingNodes(), new ArrivedAnswers(),
+          new StoppingNodes(),
+          new ArrivedAnswers(),
           monitor);
     }
   }

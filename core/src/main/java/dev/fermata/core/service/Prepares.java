@@ -30,10 +30,11 @@ public final class Prepares {
   }
 
   /**
-   * Whether a refused ending is sent again. Only a 409 says that the service has decided otherwise.
+   * Whether a refused confirm, release or {@code onEnd} is sent again. Only a 409 says that the
+   * service has decided otherwise.
    */
   public static boolean outlastsRefusal(Intent call, Answer refusal) {
-    return call.getWaitsApart() && refusal.getStatus() != CONFLICT;
+    return (call.getWaitsApart() || refusal.getRefusesEnd()) && refusal.getStatus() != CONFLICT;
   }
 
   /**

@@ -36,7 +36,9 @@ public final class ServiceLimits {
   /** Whether the service allows fewer calls at once than there are shards to share them. */
   public static boolean isIndivisible(View view, String service) {
     int limit = view.getServiceLimitsOrDefault(service, 0);
-    return limit > 0 && limit < view.getGroupsCount() - 1;
+    int shards = view.getGroupsCount() - 1;
+    // Each needs a second place, since it keeps its last for a confirm or a release.
+    return limit > 0 && shards > 1 && limit < 2 * shards;
   }
 
   /** Whether each attempt needs a permit from the control group's leader. */

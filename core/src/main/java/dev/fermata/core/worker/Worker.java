@@ -134,7 +134,9 @@ public final class Worker {
 
   private void admit() {
     admissionIsDue = false;
-    for (var next = active.admitNext(); next != null && !leaving && !retired; next = active.admitNext()) {
+    for (var next = active.admitNext();
+        next != null && !leaving && !retired;
+        next = active.admitNext()) {
       var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
       run.memory.expectedBytes = next.bytes();
       wake(run, next.wake());
@@ -213,7 +215,9 @@ public final class Worker {
     caller.drain(then);
   }
 
-  /** A retired worker runs nothing and sends no new once call, as one that leaves, but can return. */
+  /**
+   * A retired worker runs nothing and sends no new once call, as one that leaves, but can return.
+   */
   public void setRetired(boolean isRetired) {
     boolean was = retired;
     retired = isRetired;
@@ -226,8 +230,8 @@ public final class Worker {
   }
 
   public boolean isRetired() {
- return retired;
-}
+    return retired;
+  }
 
   /** Whether it is retired, and could be killed with no loss. */
   public boolean hasEndedItsCalls() {

@@ -1,11 +1,11 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static dev.fermata.core.admission.MemoryBudget.Use.ARRIVING_ANSWERS;
 import static dev.fermata.core.admission.MemoryBudget.Use.UNLOGGED_ANSWERS;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.http.ClientSession;
 import dev.fermata.node.loop.LaneLoop;
 import java.io.IOException;
@@ -207,7 +207,7 @@ final class AnswerGate {
   private boolean pollIsDue;
 
   AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool, ArrivedAnswers arrived) {
- this.arrived = arrived;
+    this.arrived = arrived;
     this.loop = loop;
     this.budget = budget;
     this.spool = spool;

@@ -65,7 +65,8 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       StreamLimit streamLimit) {
     this.streamLimit = streamLimit;
     this.endpoint = endpoint;
-    this.multiplexed = endpoint.origin().multiplexed() && !(endpoint.exclusive() && endpoint.origin().secure());
+    this.multiplexed =
+        endpoint.origin().multiplexed() && !(endpoint.exclusive() && endpoint.origin().secure());
     this.connector = connector;
     this.loop = loop;
     this.spareSockets = spareSockets;
@@ -119,7 +120,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
    * pool at most doubles.
    */
   private int mayConnectAtOnce() {
-    return multiplexed && !takesEarlyRequests ? 1 : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
+    return multiplexed && !takesEarlyRequests
+        ? 1
+        : Math.clamp(connections.size(), FIRST_CONNECTING, MAX_CONNECTING);
   }
 
   /**

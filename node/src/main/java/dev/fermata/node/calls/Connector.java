@@ -210,7 +210,8 @@ final class Connector {
             });
   }
 
-  private static void handOver(Channel channel, Endpoint endpoint, boolean multiplexed, Listener listener) {
+  private static void handOver(
+      Channel channel, Endpoint endpoint, boolean multiplexed, Listener listener) {
     if (channel.isActive()) {
       channel.pipeline().remove(CloseOnFailure.class);
       if (channel instanceof EpollSocketChannel socket) {

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
  * @param forwarded whether the proxy is given each request, and not asked for a tunnel
  * @param exclusive whether a connection carries only one call, also over HTTP/2
  */
-record Endpoint(Target origin, @Nullable Proxy proxy, boolean forwarded, @Nullable ServiceTls tls, boolean exclusive) {
+record Endpoint(
+    Target origin,
+    @Nullable Proxy proxy,
+    boolean forwarded,
+    @Nullable ServiceTls tls,
+    boolean exclusive) {
   Endpoint(Target origin) {
     this(origin, null, false, null, false);
   }

@@ -1,6 +1,7 @@
 package dev.fermata.node.calls;
 
 import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.http.ClientSession;
 import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
@@ -14,8 +15,8 @@ import io.netty.handler.codec.http2.Http2Headers;
  *
  * <p>A server may go away at any moment after it has read the preface, and its word that it has not
  * acted on a request that crossed its GOAWAY cannot be trusted. So a once call has an
- * <i>exclusive</i> connection, and leaves in the same write as the preface. Its pool allows that once
- * another connection, which carries nothing, has shown the server's settings.
+ * <i>exclusive</i> connection, and leaves in the same write as the preface. Its pool allows that
+ * once another connection, which carries nothing, has shown the server's settings.
  */
 final class Http2Connection extends ServiceConnection implements ClientSession.Listener {
   private static final int MAX_STREAMS = 10_000;
@@ -176,7 +177,9 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
   @Override
   boolean asksForSuccessor() {
     boolean asks =
-        !exclusive && !hasSuccessor && (retiresSoon() || streamLimit.isNearlyUsedUpBy(session.requestCount()));
+        !exclusive
+            && !hasSuccessor
+            && (retiresSoon() || streamLimit.isNearlyUsedUpBy(session.requestCount()));
     hasSuccessor |= asks;
     return asks;
   }

@@ -1,8 +1,8 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
 import dev.fermata.node.loop.LaneLoop;
@@ -68,7 +68,8 @@ public final class HttpCallTransport implements CallTransport {
         Proxies.NONE,
         maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
-        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE), new ArrivedAnswers());
+        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE),
+        new ArrivedAnswers());
   }
 
   /**
@@ -82,7 +83,8 @@ public final class HttpCallTransport implements CallTransport {
       Proxies proxies,
       int maxSockets,
       MemoryBudget memory,
-      Spool spool, ArrivedAnswers arrived) {
+      Spool spool,
+      ArrivedAnswers arrived) {
     this(loop, credentials, proxies, maxSockets, memory, spool, arrived, new Logins());
   }
 
@@ -93,7 +95,8 @@ public final class HttpCallTransport implements CallTransport {
       int maxSockets,
       MemoryBudget memory,
       Spool spool,
-      ArrivedAnswers arrived, Logins logins) {
+      ArrivedAnswers arrived,
+      Logins logins) {
     this.logins = logins;
     this.memory = memory;
     this.gate = new AnswerGate(loop, memory, spool, arrived);
@@ -107,7 +110,8 @@ public final class HttpCallTransport implements CallTransport {
 
   /** A transport like this one for another lane of its node, with which it shares access tokens. */
   public HttpCallTransport forLane(LaneLoop other, Spool spool) {
-    return new HttpCallTransport(other, latest, proxies, maxSockets, memory, spool, gate.arrived, logins);
+    return new HttpCallTransport(
+        other, latest, proxies, maxSockets, memory, spool, gate.arrived, logins);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +9,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
-import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.service.Compression;

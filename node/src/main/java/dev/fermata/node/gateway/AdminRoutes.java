@@ -132,11 +132,16 @@ record AdminRoutes(
   }
 
   private void drain(Exchange exchange, boolean draining, Stamp stamp) {
-    admin.drain(exchange.subject(), draining, stamp, exchange.answering(it -> leftOn(exchange.subject(), it)));
+    admin.drain(
+        exchange.subject(),
+        draining,
+        stamp,
+        exchange.answering(it -> leftOn(exchange.subject(), it)));
   }
 
   private void drainProgress(Exchange exchange) {
-    admin.drainProgress(exchange.subject(), exchange.answering(it -> leftOn(exchange.subject(), it)));
+    admin.drainProgress(
+        exchange.subject(), exchange.answering(it -> leftOn(exchange.subject(), it)));
   }
 
   private Documents.Fields leftOn(String node, int replicas) {

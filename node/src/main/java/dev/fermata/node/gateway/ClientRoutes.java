@@ -9,17 +9,20 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AppliedCommit;
 import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +57,10 @@ final class ClientRoutes {
   }
 
   private final BodyParser bodies;
+  private final Stamping stamping;
 
-  ClientRoutes(BodyParser bodies) {
-
+  ClientRoutes(BodyParser bodies, Stamping stamping) {
+    this.stamping = stamping;
     this.bodies = bodies;
   }
 
@@ -93,15 +97,26 @@ final class ClientRoutes {
     exchange.tenant().status(exchange.subject(), waitMillis, exchange.whenDone(answer));
   }
 
+  /** A condition may turn false and true again, so a cancel that has one needs a stamp. */
   private void cancel(Exchange exchange) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    var labels = exchange.labelsBeside("reason");
-    exchange
-        .tenant()
-        .intervene(
-            exchange.subject(),
-            id -> Intervention.cancel(id).ifPausedAs(reason).ifLabelled(labels),
-            withStatus(exchange, 200));
+    var labels = exchange.labelsBeside("reason", "stamp");
+    BiConsumer<Exchange, Stamp> cancel =
+        (it, stamp) ->
+            it.tenant()
+                .intervene(
+                    it.subject(),
+                    id ->
+                        Intervention.cancel(id)
+                            .ifPausedAs(reason)
+                            .ifLabelled(labels)
+                            .stamped(stamp),
+                    withStatus(it, 200));
+    if (reason.isEmpty() && labels.isEmpty()) {
+      cancel.accept(exchange, Stamps.NONE);
+    } else {
+      stamping.of(cancel).accept(exchange);
+    }
   }
 
   private void transact(Exchange exchange) {

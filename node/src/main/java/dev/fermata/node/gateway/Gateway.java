@@ -62,9 +62,9 @@ public final class Gateway implements Request.Handler {
     bodiesOfStrangers = memory.bodiesOfStrangers();
     var parser = new BodyParser(loop, memory.bytesOfAWaitingConnection());
     routes.addAll(new ReplyRoutes(clientService).routes());
-    routes.addAll(new ClientRoutes(parser).routes());
-    var inspectionExecutor = new InspectionExecutor(loop);
     var stamping = new Stamping(admin, loop);
+    routes.addAll(new ClientRoutes(parser, stamping).routes());
+    var inspectionExecutor = new InspectionExecutor(loop);
     routes.add(stamping.route());
     routes.addAll(new MessageRoutes(parser).routes());
     routes.addAll(new AdminRoutes(admin, inspector::activity, inspectionExecutor).routes(stamping));

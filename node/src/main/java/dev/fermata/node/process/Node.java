@@ -237,7 +237,8 @@ final class Node {
                 Proxies.ofThisProcess(),
                 shareOfSockets(),
                 nodeState.memory(),
-                spool, nodeState.routing().arrivedAnswers())
+                spool,
+                nodeState.routing().arrivedAnswers())
             : lastCallTransport.forLane(loop, spool);
     return lastCallTransport;
   }

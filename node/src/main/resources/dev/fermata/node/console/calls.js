@@ -14,7 +14,10 @@ export function callsPage(filter) {
   ]);
 
   async function refresh() {
-    results.show(await get(`/v1/calls?${new URLSearchParams(filter)}`));
+    const list = (more) => get(`/v1/calls?${new URLSearchParams({ ...filter, ...more })}`);
+    const [page, failed] = await Promise.all([list({}), filter.state || filter.after ? { calls: [] } : list({ state: 'failed' })]);
+    const failedFirst = new Map([...failed.calls, ...page.calls].map((call) => [`${call.key} ${call.workflow}`, call]));
+    results.show({ ...page, calls: [...failedFirst.values()] });
     return REFRESH_MILLIS;
   }
 

@@ -61,7 +61,8 @@ paths:
     delete:
       operationId: cancelWorkflow
       summary: Abort a workflow, unless it has ended
-      parameters: [{ $ref: '#/components/parameters/PauseReason' }, { $ref: '#/components/parameters/Labels' }]
+      description: A stamp counts only together with `reason` or a label.
+      parameters: [{ $ref: '#/components/parameters/PauseReason' }, { $ref: '#/components/parameters/Labels' }, { $ref: '#/components/parameters/Stamp' }]
       responses:
         '200': { $ref: '#/components/responses/Status', description: 'The final status, unless `reason` or a label has left the workflow alone.' }
         default: { $ref: '#/components/responses/Problem' }
@@ -385,7 +386,7 @@ paths:
     get:
       operationId: listCalls
       summary: List the after-commit calls, confirms, releases and notices that are not delivered
-      description: Failed ones come first. It is no snapshot.
+      description: They come by service and due time. One that is retried between two pages may be on both.
       parameters:
         - { name: state, in: query, schema: { type: string, enum: [pending, failed] } }
         - { name: service, in: query, schema: { type: string } }

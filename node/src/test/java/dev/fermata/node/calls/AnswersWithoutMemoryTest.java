@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.Threads;
 import java.io.BufferedReader;
@@ -65,7 +65,13 @@ class AnswersWithoutMemoryTest {
       var memory = new MemoryBudget(HEAP_BYTES);
       var transport =
           new HttpCallTransport(
-              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1), new ArrivedAnswers());
+              loop,
+              () -> ServiceCredentials.NONE,
+              Proxies.NONE,
+              8,
+              memory,
+              new Spool(folder, 1),
+              new ArrivedAnswers());
       var url = "http://127.0.0.1:" + service.getAddress().getPort();
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
 
@@ -150,7 +156,13 @@ class AnswersWithoutMemoryTest {
       spool.set(new Spool(folder, () -> (4 << 20) - spool.get().fileBytes(), () -> 1 << 20));
       var transport =
           new HttpCallTransport(
-              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, spool.get(), new ArrivedAnswers());
+              loop,
+              () -> ServiceCredentials.NONE,
+              Proxies.NONE,
+              8,
+              memory,
+              spool.get(),
+              new ArrivedAnswers());
       var url = "http://127.0.0.1:" + service.getAddress().getPort();
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
       var others = Stream.of(Use.ARRIVING_ANSWERS, Use.UNLOGGED_ANSWERS).map(memory::open).toList();
@@ -185,7 +197,13 @@ class AnswersWithoutMemoryTest {
       var memory = new MemoryBudget(heapBytes);
       var transport =
           new HttpCallTransport(
-              loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, memory, new Spool(folder, 1), new ArrivedAnswers());
+              loop,
+              () -> ServiceCredentials.NONE,
+              Proxies.NONE,
+              8,
+              memory,
+              new Spool(folder, 1),
+              new ArrivedAnswers());
       var url = "http://127.0.0.1:" + listener.getLocalPort();
       var http = HttpOptions.getDefaultInstance();
       var post =

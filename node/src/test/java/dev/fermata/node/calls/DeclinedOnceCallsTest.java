@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,7 +58,7 @@ class DeclinedOnceCallsTest {
     server.requestHandler(
         request -> {
           requests.incrementAndGet();
-          request.connection().goAway(0, request.streamId());
+          request.connection().goAway(0, (int) request.streamId());
           request.response().end("{}");
         });
     var url = "h2c://127.0.0.1:" + server.listen(0, "127.0.0.1").await().actualPort();

@@ -1,11 +1,11 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,7 +26,12 @@ class FullListenQueueTest {
       var pool =
           new ConnectionPool(
               new Endpoint(target), new Connector(loop), loop, () -> 100, new StreamLimit());
-      var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
+      var gate =
+          new AnswerGate(
+              loop,
+              new MemoryBudget(Long.MAX_VALUE),
+              new Spool(Path.of(""), 1),
+              new ArrivedAnswers());
       var headers = new RequestHeaders(target, List.of());
       var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
 

@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.tuple.Namespace;
@@ -62,7 +62,13 @@ class HttpCallTransportTest {
   private final Spool spool = new Spool(folder, diskBytes::get);
   private final HttpCallTransport outside =
       new HttpCallTransport(
-          loop, () -> ServiceCredentials.NONE, Proxies.NONE, MAX_SOCKETS, memory, spool, new ArrivedAnswers());
+          loop,
+          () -> ServiceCredentials.NONE,
+          Proxies.NONE,
+          MAX_SOCKETS,
+          memory,
+          spool,
+          new ArrivedAnswers());
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -209,7 +215,13 @@ class HttpCallTransportTest {
     var small = new MemoryBudget(1 << 20);
     var transport =
         new HttpCallTransport(
-            loop, () -> ServiceCredentials.NONE, Proxies.NONE, 1_000, small, spool, new ArrivedAnswers());
+            loop,
+            () -> ServiceCredentials.NONE,
+            Proxies.NONE,
+            1_000,
+            small,
+            spool,
+            new ArrivedAnswers());
     var unlogged = small.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     unlogged.add(1 << 20);
     var post = post(url(scheme), operation, BODY, once);
@@ -337,7 +349,13 @@ class HttpCallTransportTest {
     var gone = new Spool(folder.resolve("gone"), 1);
     var transport =
         new HttpCallTransport(
-            loop, () -> ServiceCredentials.NONE, Proxies.NONE, 8, new MemoryBudget(4 << 20), gone, new ArrivedAnswers());
+            loop,
+            () -> ServiceCredentials.NONE,
+            Proxies.NONE,
+            8,
+            new MemoryBudget(4 << 20),
+            gone,
+            new ArrivedAnswers());
     var results =
         Stream.of("large", "medium")
             .map(it -> send(transport, post(url("h2c"), it, BODY, true)).join())

@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -120,7 +120,12 @@ class LateSendsTest {
     var connector = new Connector(loop, slow.asAddressResolver());
     var pool =
         new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
+    var gate =
+        new AnswerGate(
+            loop,
+            new MemoryBudget(Long.MAX_VALUE),
+            new Spool(Path.of(""), 1),
+            new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var result = new CompletableFuture<Result>();
     var post = post(url, "late", 2);

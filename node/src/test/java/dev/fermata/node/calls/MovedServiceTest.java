@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.netty.resolver.InetNameResolver;
@@ -68,7 +68,12 @@ class MovedServiceTest {
   }
 
   private CompletableFuture<String> call(ConnectionPool pool, Target target) {
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
+    var gate =
+        new AnswerGate(
+            loop,
+            new MemoryBudget(Long.MAX_VALUE),
+            new Spool(Path.of(""), 1),
+            new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
     var result = new CompletableFuture<Result>();

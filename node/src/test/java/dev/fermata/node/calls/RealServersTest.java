@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -174,7 +174,13 @@ class RealServersTest {
     var url = "http://%s@127.0.0.1:%d".formatted(user, squid);
     var proxies = new Proxies(Map.of("http_proxy", url, "https_proxy", url));
     return new HttpCallTransport(
-        loop, credentials, proxies, 64, new MemoryBudget(Long.MAX_VALUE), new Spool(folder, 1), new ArrivedAnswers());
+        loop,
+        credentials,
+        proxies,
+        64,
+        new MemoryBudget(Long.MAX_VALUE),
+        new Spool(folder, 1),
+        new ArrivedAnswers());
   }
 
   private String call(HttpCallTransport transport, String scheme, String host) {

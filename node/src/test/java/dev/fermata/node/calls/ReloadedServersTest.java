@@ -40,10 +40,7 @@ class ReloadedServersTest {
       throws Exception {
     try (var servers = new RealServers(folder)) {
       int port = server.equals("nginx") ? servers.loggingNginx(scheme) : servers.apache();
-      var url =
-          scheme
-              + "://127.0.0.1:"
-              + link.to(port);
+      var url = scheme + "://127.0.0.1:" + link.to(port);
       for (int i = 1; i <= 400; i++) {
         var _ = call(url);
         Thread.sleep(10);

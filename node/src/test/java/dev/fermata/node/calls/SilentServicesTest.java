@@ -1,6 +1,5 @@
 package dev.fermata.node.calls;
 
-import dev.fermata.core.rpc.ArrivedAnswers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
@@ -335,7 +335,12 @@ class SilentServicesTest {
     var http = HttpOptions.getDefaultInstance();
     var post = new Post("desk", "", "ask", "w", "k", "t", "", body, 0, http, false, once);
     var headers = new RequestHeaders(target, List.of());
-    var gate = new AnswerGate(loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of(""), 1), new ArrivedAnswers());
+    var gate =
+        new AnswerGate(
+            loop,
+            new MemoryBudget(Long.MAX_VALUE),
+            new Spool(Path.of(""), 1),
+            new ArrivedAnswers());
     var result = new CompletableFuture<Result>();
     loop.execute(
         () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -74,7 +75,7 @@ class BusyParticipantTest {
 
   /** The second voter is slow, the leader changes, and the confirm's first attempt fails. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 3, 8})
+  @ValueSource(ints = {0, 1, 3, 4, 8})
   void anEndingPassesTheCallsThatWaitForItsRow(int limit) {
     cluster.<Integer>done(then -> cluster.lane().admin().reshard(4, then));
     setLimit(limit);
@@ -94,6 +95,29 @@ class BusyParticipantTest {
     cluster.pass(ofSeconds(10));
 
     assertThat(confirmed).containsExactlyElementsOf(sale);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500", "1, 404", "2, 404"})
+  void anEndingThatHasFailedKeepsItsPlace(int limit, int status) {
+    setLimit(limit);
+    cluster.pass(ofSeconds(20));
+    long mendedAt = cluster.scheduler.millis() + 3_000;
+    cluster.service =
+        post -> {
+          cluster.latencyMillis = post.operation().equals("refund") ? 50_000 : 1;
+          boolean fails =
+              post.operation().equals("capture") && cluster.scheduler.millis() < mendedAt;
+          return fails ? ScriptedCluster.status(status) : serveOneRow(post);
+        };
+    var sale = start("debit", 1);
+    cluster.pass(ofSeconds(1));
+    start("payBack", 20);
+
+    cluster.pass(ofSeconds(20));
+
+    assertThat(confirmed).containsExactlyElementsOf(sale);
+    assertThat(cluster.maxInFlight).isEqualTo(limit);
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.home.state.DeedHistory;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TriggerRun;
@@ -144,6 +145,27 @@ class ConsumerDeedsTest {
     cluster.pass(ofMinutes(1));
 
     assertThat(operations()).containsExactly("charge", "withdraw");
+    assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"202, 1, 60", "504, 34000, 31"})
+  void norIsOneWhoseServiceIsToldByA410(int status, int latencyMillis, int postedAfterSeconds) {
+    bank.respond(status);
+    cluster.latencyMillis = latencyMillis;
+    consume("chargeOrLinger");
+    var first = cluster.arrivals.getFirst();
+    cluster.scheduler.runFor(
+        first.millis() + 1_000L * postedAfterSeconds - cluster.scheduler.millis());
+
+    var answer = ByteString.copyFromUtf8("{\"ref\":\"paid\"}");
+    var client = cluster.lane().clientService();
+    var receipt =
+        cluster.<Receipt>ask(then -> client.reply(first.post().replyToken(), 200, answer, then));
+    cluster.pass(ofMinutes(1));
+
+    assertThat(receipt.toString()).contains("GONE");
+    assertThat(operations()).containsExactly("charge");
     assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
   }
 

@@ -69,6 +69,20 @@ class EndingsTest {
   }
 
   @Test
+  void aRefusedNoticeShowsAsFailedAndIsSentUntilItIsAccepted() {
+    office.failWith(401, 20);
+    var run = cluster.start("end", new Text("well"));
+    cluster.skip(Duration.ofSeconds(10));
+    assertThat(run.status().getAfterCommit().getFailed()).isEqualTo(1);
+
+    cluster.failOver();
+    cluster.skip(Duration.ofHours(1));
+
+    assertThat(office.keys()).hasSize(21).containsOnly(office.keys().getFirst());
+    assertThat(run.status().hasAfterCommit()).isFalse();
+  }
+
+  @Test
   void aFailureIsTold() {
     cluster.start("end", new Text("throw"));
 

@@ -94,7 +94,8 @@ class CallsInCleanStopsTest {
     fleet.awaitThat("it is empty", () -> fleet.drain(node).equals(new Outcome.Done<>(0)));
     var admin = fleet.admin(node.equals("n1") ? "n2" : "n1");
     assertThat(admin.mayHaveCallsOut(node)).isTrue();
-    assertThat(fleet.scheduler.runUntil(() -> !admin.mayHaveCallsOut(node), 2 * SLOWEST_MILLIS)).isTrue();
+    assertThat(fleet.scheduler.runUntil(() -> !admin.mayHaveCallsOut(node), 2 * SLOWEST_MILLIS))
+        .isTrue();
     fleet.kill(node);
     fleet.start(node);
 

@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 
 /** Makes one once call, or leaves that to a child. */
 public final class Wiring {
@@ -26,8 +27,17 @@ public final class Wiring {
 
   @Workflow
   public static Nothing wire(Flow flow, Nothing nothing) {
+    return callOrAbort(flow, WIRE);
+  }
+
+  @Workflow
+  public static Nothing hurry(Flow flow, Nothing nothing) {
+    return callOrAbort(flow, WIRE.within(Duration.ofSeconds(2)));
+  }
+
+  private static Nothing callOrAbort(Flow flow, Operation<Nothing, Nothing> operation) {
     try {
-      return flow.call(WIRE, nothing);
+      return flow.call(operation, new Nothing());
     } catch (CallFailed e) {
       throw flow.abort(e.kind().name());
     }

@@ -114,8 +114,7 @@ public final class Home {
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case LET_GO -> change(command.getLetGo().getWorkflow(), w -> letGo(w, command.getLetGo()));
-      case CANCEL ->
-          change(command.getCancel(), w -> isMeant(w, command) ? cancel(w) : statusOf(w));
+      case CANCEL -> cancel(command);
       case PAUSE -> fenced(command.getPause().getWorkflow(), command, w -> pause(w, command));
       case RESUME -> fenced(command.getResume(), command, w -> resume(w, command));
       case MIGRATE -> fenced(command.getMigrate().getWorkflow(), command, w -> migrate(w, command));
@@ -494,6 +493,15 @@ public final class Home {
   private static HomeResponse childrenStarted(WorkflowState workflow) {
     workflow.childrenStarted();
     return NOTHING;
+  }
+
+  /** An ending is the right answer to a cancel of any age. */
+  private HomeResponse cancel(HomeCommand command) {
+    var id = command.getCancel();
+    var workflow = workflows.find(id);
+    return workflow != null && workflow.hasEnded()
+        ? change(id, Home::statusOf)
+        : fenced(id, command, w -> isMeant(w, command) ? cancel(w) : statusOf(w));
   }
 
   /**

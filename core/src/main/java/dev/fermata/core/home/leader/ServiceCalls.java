@@ -65,7 +65,8 @@ final class ServiceCalls {
           Section.DETACHED_NEW,
           Section.DETACHED_RETRY,
           Section.ENDING_RETRY,
-          Section.ENDING_REFUSED);
+          Section.ENDING_REFUSED,
+          Section.DETACHED_REFUSED);
 
   private record Offer(Section section, long madeAt) {}
 
@@ -197,7 +198,8 @@ final class ServiceCalls {
         || count(Section.DETACHED_RETRY) > 0
         || count(Section.ENDING_NEW) > 0
         || count(Section.ENDING_RETRY) > 0
-        || count(Section.ENDING_REFUSED) > 0;
+        || count(Section.ENDING_REFUSED) > 0
+        || count(Section.DETACHED_REFUSED) > 0;
   }
 
   /** Whether a vote that waits for its turn has reason to wait on. */
@@ -400,7 +402,9 @@ final class ServiceCalls {
   private void offer(Map<String, Wake.Builder> wakes) {
     offer(Section.ENDING_NEW, wakes);
     if (count(Section.HELD) > 0 || permits.areNeeded()) {
-      offer(Section.ENDING_RETRY, wakes); // The others would leave it no room.
+      // The others would leave these no room.
+      offer(Section.ENDING_RETRY, wakes);
+      offer(Section.ENDING_REFUSED, wakes);
     }
     offer(Section.HELD, wakes);
     for (var section : List.copyOf(turns)) {
@@ -476,7 +480,8 @@ final class ServiceCalls {
   private long roomIn(Section section) {
     long room =
         switch (section) {
-          case DETACHED_NEW, DETACHED_RETRY -> Math.min(roomBesideEndings(), detachedRoom());
+          case DETACHED_NEW, DETACHED_RETRY, DETACHED_REFUSED ->
+              Math.min(roomBesideEndings(), detachedRoom());
           case ENDING_NEW, ENDING_RETRY, ENDING_REFUSED ->
               Math.min(room(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
           case HELD, EARLY_RETRY, RETRY, SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED ->
@@ -487,7 +492,7 @@ final class ServiceCalls {
 
   /**
    * Leaves the last place to an ending that is still to come, since the calls in all others may be
-   * waiting for its locks. But one that keeps failing must not have a home's only place for good.
+   * waiting for its locks.
    */
   private long roomBesideEndings() {
     return needsPlaceForEnding() ? Math.min(room(), freePlaces() - 1) : room();
@@ -495,11 +500,13 @@ final class ServiceCalls {
 
   private boolean needsPlaceForEnding() {
     return keptPlaces.isEmpty()
-        && (count(Section.VOTED) > 0 || (count(Section.ENDING_RETRY) > 0 && limit() > 1));
+        && count(Section.VOTED) + count(Section.ENDING_RETRY) + count(Section.ENDING_REFUSED) > 0;
   }
 
   private PermitRequest.Ending ending() {
-    if (isSurelyDue(Section.ENDING_NEW) || isSurelyDue(Section.ENDING_RETRY)) {
+    if (isSurelyDue(Section.ENDING_NEW)
+        || isSurelyDue(Section.ENDING_RETRY)
+        || isSurelyDue(Section.ENDING_REFUSED)) {
       return PermitRequest.Ending.DUE;
     }
     return needsPlaceForEnding() ? PermitRequest.Ending.OWED : PermitRequest.Ending.NONE;

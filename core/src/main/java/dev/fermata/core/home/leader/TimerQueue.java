@@ -1,11 +1,11 @@
 package dev.fermata.core.home.leader;
 
-import dev.fermata.core.rpc.OverdueCalls;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.OverdueCalls;
 import dev.fermata.core.schema.HomeCommand;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -54,14 +54,19 @@ public final class CallQueue {
     /** An ending that is also in {@link #DETACHED_FAILED}, and is sent again all the same. */
     ENDING_REFUSED,
     /** A vote that has said yes, and has no ending yet. These too are only counted. */
-    VOTED;
+    VOTED,
+    /** Like {@link #ENDING_REFUSED}, for an {@code onEnd}, which frees no locks. */
+    DETACHED_REFUSED;
 
     private boolean isIndexed() {
       return this != SENDING && this != VOTED;
     }
   }
 
-  /** One entry of the index. Its key contains no secret, so it can serve as a client's cursor. */
+  /**
+   * One entry of the index. Its key lacks the section, and contains no secret, so it can serve as a
+   * client's cursor.
+   */
   public record Item(ByteString key, long due, String workflow, QueuedCall call) {}
 
   /** A call that waits for another attempt. */
@@ -167,7 +172,7 @@ public final class CallQueue {
             ? prefix(section).andRaw(namespace.stored("").getBytes(UTF_8))
             : prefix(section).and(namespace.searchKey(service));
     var first = service.isEmpty() ? prefix(section).and(namespace.searchKey("")) : prefix;
-    var next = Arrays.copyOf(after.toByteArray(), after.size() + 1);
+    var next = prefix(section).andRaw(Arrays.copyOf(after.toByteArray(), after.size() + 1)).bytes();
     var from = Arrays.compareUnsigned(next, first.bytes()) > 0 ? next : first.bytes();
     if (Arrays.compareUnsigned(from, prefix.end()) < 0) {
       // All namespaces end their tickets through one service.
@@ -230,7 +235,8 @@ public final class CallQueue {
           var parts = prefix.partsAfter(key);
           var _ = parts.text();
           var call = Stored.parse(QueuedCall.parser(), value);
-          var item = new Item(ByteString.copyFrom(key), parts.number(), parts.text(), call);
+          var place = ByteString.copyFrom(key).substring(prefix.bytes().length);
+          var item = new Item(place, parts.number(), parts.text(), call);
           return !isOwnWorkflow.test(item.workflow) || visitor.test(item);
         });
   }

@@ -1,7 +1,5 @@
 package dev.fermata.core.home.state;
 
-import dev.fermata.core.service.IdempotencyKeys;
-import java.util.LinkedHashMap;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -16,10 +14,12 @@ import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -149,7 +149,9 @@ public final class CallTable {
     for (var entry : open) {
       var owner = entry.delivery == null ? null : entry.delivery.owner();
       if (owner != null && entry.deadline != 0 && entry.deadline <= time) {
-        overdue.computeIfAbsent(owner.getNode(), _ -> new ArrayList<>()).add(IdempotencyKeys.of(entry.call));
+        overdue
+            .computeIfAbsent(owner.getNode(), _ -> new ArrayList<>())
+            .add(IdempotencyKeys.of(entry.call));
       }
     }
     return overdue;
@@ -382,6 +384,7 @@ public final class CallTable {
       if (accepted && !fromService && entry.delivery != null) {
         // The call was given up while its 202 was on the way.
         detach(entry.delivery.takeNotice(), time);
+        withdrawFromLaterAttempts(entry);
         changed(entry);
       }
       return fromService ? Receipt.REPEATED : Receipt.TOO_LATE;
@@ -480,6 +483,13 @@ public final class CallTable {
     if (entry != null && (entry.isCancelled() || entry.hasTimedOut() || entry.isUsedUp())) {
       entry.answer = Answers.withdrawn(entry.answer());
       changed(entry);
+      withdrawFromLaterAttempts(entry);
+    }
+  }
+
+  private void withdrawFromLaterAttempts(CallEntry entry) {
+    if (deeds != null && entry.isDeed() && entry.delivery != null) {
+      deeds.withdraw(entry.delivery.idempotencyKey());
     }
   }
 

@@ -129,6 +129,14 @@ public final class DeedHistory {
     }
   }
 
+  /** Notes that the service has got a 410 for this deed, or will. */
+  void withdraw(String key) {
+    int index = indexOf(key);
+    if (index >= 0) {
+      sent.getKeysBuilder(index).setWithdrawn(true);
+    }
+  }
+
   /** Strikes off a deed that has surely done nothing, unless another call had the same key. */
   void didNothing(String key) {
     int index = indexOf(key);

@@ -362,9 +362,9 @@ final class Delivery {
             && !answer.getAfterUnknownOutcome()
             && !Retries.mayFollowAction(answer.getStatus());
     if (past.isInDoubt() || (givenUp ? isOut : !refused)) {
-      boolean withdrawn =
-          givenUp
-              && (past.state().getWithdrawnBefore() || (isOut && !intent.getOnCancel().isEmpty()));
+      // A service that has said 202 is told by the 410 to its post, whenever that comes.
+      boolean isTold = stage == Stage.ACCEPTED || (isOut && !intent.getOnCancel().isEmpty());
+      boolean withdrawn = givenUp && (past.state().getWithdrawnBefore() || isTold);
       deeds.mayHaveActed(intent, idempotencyKey(), past.firstWallMillis(), withdrawn);
     } else {
       deeds.didNothing(idempotencyKey());
@@ -552,6 +552,11 @@ final class Delivery {
     return stage == Stage.FAILED && past.state().getOutlastsRefusal();
   }
 
+  /** Whether it was refused, and is being sent again unasked. */
+  boolean isRetryingRefusal() {
+    return stage == Stage.SENDING && past.state().getOutlastsRefusal();
+  }
+
   void discard() {
     queue.listener.discarded(report());
     leaveQueue();
@@ -626,14 +631,16 @@ final class Delivery {
 
   /**
    * Clears the intent of a closed call. The service and operation are kept if there are failed
-   * attempts to report, or if a late 202 may still need a cancellation notice.
+   * attempts to report, or if a late 202 may still need a cancellation notice or withdraw a shared
+   * key.
    */
   private void forgetIntent(boolean mayYetBeAccepted) {
     if (isPrepare()) {
       return;
     }
     storedRequest = null;
-    if (mayYetBeAccepted && !intent.getOnCancel().isEmpty()) {
+    if (mayYetBeAccepted
+        && !(intent.getOnCancel().isEmpty() && intent.getIdempotencyKey().isEmpty())) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();
     } else if (past.failures() > 0 || isEnding()) {
       intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
@@ -648,7 +655,7 @@ final class Delivery {
       queue.remove(section, intent.getService(), due, workflow, call);
     }
     if (isRefusedForNow()) {
-      queue.remove(Section.ENDING_REFUSED, intent.getService(), due, workflow, call);
+      queue.remove(refusedSection(), intent.getService(), due, workflow, call);
     }
   }
 
@@ -662,7 +669,7 @@ final class Delivery {
       queue.add(section, intent.getService(), due, workflow, this);
     }
     if (isRefusedForNow()) {
-      queue.add(Section.ENDING_REFUSED, intent.getService(), due, workflow, this);
+      queue.add(refusedSection(), intent.getService(), due, workflow, this);
     }
   }
 
@@ -677,6 +684,10 @@ final class Delivery {
       case CLOSED -> isVote() && past.state().getVoted() ? Section.VOTED : null;
       case ACCEPTED, UNRECOGNIZED -> null;
     };
+  }
+
+  private Section refusedSection() {
+    return intent.getWaitsApart() ? Section.ENDING_REFUSED : Section.DETACHED_REFUSED;
   }
 
   private Section waitingSection() {

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
@@ -8,6 +9,7 @@ import dev.fermata.core.schema.ListedCalls;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -27,7 +29,10 @@ public final class UndeliveredCalls {
 
   private UndeliveredCalls() {}
 
-  /** Failed calls come first, and then pending ones. */
+  /**
+   * Lists by service and due time, whatever the section. An attempt never makes a call due sooner,
+   * so none moves behind a cursor.
+   */
   public static ListedCalls page(
       WorkflowTable workflows, ListCalls asked, UnaryOperator<CallReport> explain) {
     int limit = Math.clamp(asked.getLimit(), 1, MAX_ROWS);
@@ -36,7 +41,8 @@ public final class UndeliveredCalls {
     var items = new ArrayList<CallQueue.Item>();
     for (var section : SECTIONS) {
       boolean wanted = section == Section.DETACHED_FAILED ? asked.getFailed() : asked.getPending();
-      if (wanted && items.size() <= limit) {
+      int most = items.size() + limit;
+      if (wanted) {
         workflows
             .callQueue()
             .scanAfter(
@@ -44,9 +50,11 @@ public final class UndeliveredCalls {
                 namespace,
                 asked.getService(),
                 asked.getAfter(),
-                item -> items.add(item) && items.size() <= limit);
+                item -> items.add(item) && items.size() <= most);
       }
     }
+    items.sort(
+        Comparator.comparing(CallQueue.Item::key, ByteString.unsignedLexicographicalComparator()));
     var page = ListedCalls.newBuilder().setMore(items.size() > limit);
     for (var item : items.subList(0, Math.min(limit, items.size()))) {
       var calls = Objects.requireNonNull(workflows.find(item.workflow())).calls();
@@ -65,8 +73,10 @@ public final class UndeliveredCalls {
     for (var entry : table.detached) {
       var delivery = entry.delivery();
       var key = resolve.getIdempotencyKey();
-      boolean meant =
-          resolve.getOnlyFailed() ? delivery.stage() == Stage.FAILED : delivery.isUndelivered();
+      boolean failed =
+          delivery.stage() == Stage.FAILED
+              || (resolve.getDiscard() && delivery.isRetryingRefusal());
+      boolean meant = resolve.getOnlyFailed() ? failed : delivery.isUndelivered();
       if (meant && (key.isEmpty() || key.equals(delivery.idempotencyKey()))) {
         found = true;
         table.changed(entry);

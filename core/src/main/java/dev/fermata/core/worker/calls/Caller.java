@@ -489,7 +489,8 @@ public final class Caller {
     var request = HomeRequest.newBuilder().setInput(input);
     long bytes = request.getInput().getSerializedSize();
     unlogged.add(bytes);
-    var calls = input.getAnswersList().stream().map(it -> IdempotencyKeys.of(it.getCall())).toList();
+    var calls =
+        input.getAnswersList().stream().map(it -> IdempotencyKeys.of(it.getCall())).toList();
     Consumer<HomeResponse> recorded =
         _ -> {
           unlogged.add(-bytes);
@@ -553,7 +554,9 @@ public final class Caller {
   private static Answer withSenderNonce(Grant grant, Answer answer) {
     boolean needed =
         grant.intent.getDetached() && answer.getKind() != Answer.Kind.VALUE && !answer.hasAttempt();
-    return needed ? answer.toBuilder().setSenderNonce(grant.nonce).build() : answer;
+    boolean refusesEnd = grant.intent.getTellsEnd() && answer.getKind() == Answer.Kind.FAILED;
+    var marked = refusesEnd ? answer.toBuilder().setRefusesEnd(true).build() : answer;
+    return needed ? marked.toBuilder().setSenderNonce(grant.nonce).build() : marked;
   }
 
   private static FailedAttempt.Builder attemptOf(Grant grant) {
