@@ -211,10 +211,7 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private @Nullable Login loginOf(@Nullable OAuthClient client, ServiceCredentials usable) {
-    return client == null
-        ? null
-        : new Login(
-            client, endpointOf(Target.parse(client.tokenRequest().baseUrl()), false, usable));
+    return client == null ? null : new Login(client, endpointOf(client.server(), false, usable));
   }
 
   private Endpoint endpointOf(Target target, boolean needsTunnel, ServiceCredentials usable) {

@@ -71,6 +71,11 @@ record OAuthClient(Post tokenRequest) implements ServiceCredentials.Credential {
             http.build()));
   }
 
+  /** Its path decides which {@code tls} line counts. */
+  Target server() {
+    return Target.parse(toString());
+  }
+
   @Override
   public Object slot() {
     return "authorization";

@@ -359,7 +359,8 @@ final class ServiceCalls {
     for (var section : ROUND_ROBIN) {
       due += dueIn(section);
     }
-    return Math.clamp(Math.min(due, roomIn(Section.HELD)), 0, MAX_OFFERS);
+    long room = Math.max(roomIn(Section.HELD), roomIn(Section.ENDING_NEW));
+    return Math.clamp(Math.min(due, room), 0, MAX_OFFERS);
   }
 
   private long dueIn(Section section) {
