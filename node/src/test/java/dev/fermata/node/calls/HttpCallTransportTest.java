@@ -60,15 +60,10 @@ class HttpCallTransportTest {
   private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
   private final AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
   private final Spool spool = new Spool(folder, diskBytes::get);
+  private final ArrivedAnswers arrived = new ArrivedAnswers();
   private final HttpCallTransport outside =
       new HttpCallTransport(
-          loop,
-          () -> ServiceCredentials.NONE,
-          Proxies.NONE,
-          MAX_SOCKETS,
-          memory,
-          spool,
-          new ArrivedAnswers());
+          loop, () -> ServiceCredentials.NONE, Proxies.NONE, MAX_SOCKETS, memory, spool, arrived);
 
   private final Vertx service = Vertx.vertx();
   private final List<HttpServerRequest> seen = new CopyOnWriteArrayList<>();
@@ -186,14 +181,16 @@ class HttpCallTransportTest {
     var unlogged = memory.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     unlogged.add(HEAP_BYTES);
     var large = Stream.generate(() -> call("service", url(scheme), "large", 0)).limit(8).toList();
-    assertThat(call("service", url(scheme), "large", 500).join()).isInstanceOf(Broken.class);
+    var overdue = waitingBeyondItsTimeout(scheme, "large");
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
     assertThat(large).noneMatch(CompletableFuture::isDone);
 
     unlogged.close();
     var whole = new Responded(200, ByteString.copyFrom(new byte[PendingCall.MAX_ANSWER_BYTES]));
     assertThat(large.stream().map(CompletableFuture::join)).containsOnly(whole);
+    assertThat(overdue.join()).isEqualTo(whole);
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
+    assertThat(arrived.hasAnyOf(List.of("overdue"))).isFalse();
     assertThat(memory.used(MemoryBudget.Use.ARRIVING_ANSWERS)).isZero();
   }
 
@@ -260,9 +257,20 @@ class HttpCallTransportTest {
     assertThat(call(scheme, "medium")).isInstanceOf(Responded.class);
 
     unlogged.add(HEAP_BYTES);
-    assertThat(call("service", url(scheme), "medium", 500).join()).isInstanceOf(Broken.class);
+    var medium = waitingBeyondItsTimeout(scheme, "medium");
     assertThat(call(scheme, "echo")).isEqualTo(ECHO);
-    assertThat(large).isNotDone();
+    assertThat(List.of(large, medium)).noneMatch(CompletableFuture::isDone);
+  }
+
+  private CompletableFuture<Result> waitingBeyondItsTimeout(String scheme, String operation) {
+    var call =
+        send(new Post("service", url(scheme), operation, "w", "overdue", "t", "", BODY, 5_000));
+    var passed = new CompletableFuture<Boolean>();
+    loop.execute(() -> loop.after(5_500, () -> passed.complete(true)));
+    passed.join();
+    assertThat(call).isNotDone();
+    assertThat(arrived.hasAnyOf(List.of("overdue"))).isTrue();
+    return call;
   }
 
   @ParameterizedTest
@@ -311,7 +319,7 @@ class HttpCallTransportTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void answersThatPauseAreNotGivenUpAndHoldUpNoOthers() throws InterruptedException {
     memory.open(MemoryBudget.Use.ARRIVING_ANSWERS).add(HEAP_BYTES);
-    var urls = List.of(url("http"), url("h2c"));
+    var urls = List.of(url("http"), url("h2c") + "#believe-refusals");
     var paused =
         IntStream.range(0, 20)
             .mapToObj(i -> send(post(urls.get(i % 2), "stall", BODY, true)))
