@@ -9,6 +9,7 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
+import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -95,6 +96,25 @@ class OpenNodeIT {
 
     var put = new Transaction().put("notes", "unaudited", Map.of(), 1);
     assertThat(client.transact("still-writable", put).committed()).isTrue();
+  }
+
+  @Test
+  @KnownBug(number = 1316, failsWith = "the late try")
+  void aTryWithoutAStampThatWasHeldBackIsRefused() throws IOException {
+    var node = URI.create(url);
+    try (var held = new Socket(node.getHost(), node.getPort())) {
+      assertThat(statusOf("PUT /v1/admin/read-only", "Host: localhost")).isEqualTo(200);
+      assertThat(statusOf("DELETE /v1/admin/read-only", "Host: localhost")).isEqualTo(200);
+
+      held.getOutputStream()
+          .write("PUT /v1/admin/read-only HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(held.getInputStream().readNBytes(12), UTF_8))
+          .as("the late try")
+          .startsWith("HTTP/1.1 4");
+    } finally {
+      assertThat(statusOf("DELETE /v1/admin/read-only", "Host: localhost")).isEqualTo(200);
+    }
   }
 
   @Test

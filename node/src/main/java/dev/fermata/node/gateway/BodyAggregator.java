@@ -116,7 +116,7 @@ final class BodyAggregator {
         charge(cost);
         exchange.onResponse(_ -> charge(-cost));
       }
-      exchange.handle(whole, route.handler());
+      exchange.arrived(whole, route.handler());
     }
 
     private void charge(long cost) {

@@ -10,6 +10,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -41,6 +42,7 @@ final class Exchange {
   private @Nullable Tenant tenant;
   private Consumer<Problem> forbidden = _ -> {};
   private Consumer<Runnable> gate = Runnable::run;
+  private long millisAtGate;
 
   Exchange(Request request, IntConsumer answered) {
     this.request = request;
@@ -52,11 +54,20 @@ final class Exchange {
     gate = newGate;
   }
 
-  void handle(ByteString body, Consumer<Exchange> handler) {
-    gate.accept(() -> handleNow(body, handler));
+  void arrived(ByteString body, Consumer<Exchange> handler) {
+    long since = System.nanoTime();
+    gate.accept(
+        () -> {
+          millisAtGate = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
+          handle(body, handler);
+        });
   }
 
-  private void handleNow(ByteString body, Consumer<Exchange> handler) {
+  long millisAtGate() {
+    return millisAtGate;
+  }
+
+  void handle(ByteString body, Consumer<Exchange> handler) {
     this.body = body;
     try {
       handler.accept(this);

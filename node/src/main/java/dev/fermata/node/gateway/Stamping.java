@@ -38,7 +38,7 @@ record Stamping(Admin admin, LaneLoop loop) {
     return exchange -> {
       var carried = exchange.parameter("stamp");
       var body = exchange.body();
-      long readAtMillis = loop.millis();
+      long readAtMillis = loop.millis() - exchange.millisAtGate();
       admin.stamp(
           carried == null ? Stamps.NONE : Stamps.at(SerialOrder.parse(carried)),
           exchange.whenDone(
