@@ -22,9 +22,9 @@ import java.lang.annotation.Target;
 public @interface Workflow {
   /**
    * Whether a failure pauses the workflow instead of aborting it. A failure is an unhandled
-   * exception or any other end that the program did not ask for, such as a deadlock. A paused
-   * workflow keeps its answers and its open calls, until an operator migrates it to a fixed
-   * program, resumes it or cancels it.
+   * exception or any other end that the program did not ask for, such as a deadlock. Only {@code
+   * reserved} is none. A paused workflow keeps its answers and its open calls, until an operator
+   * migrates it to a fixed program, resumes it or cancels it.
    *
    * <p>It is off because a paused workflow never ends by itself. Turn it on where answers are dear,
    * such as a person's approval, and somebody watches for pauses. Nothing was measured. See

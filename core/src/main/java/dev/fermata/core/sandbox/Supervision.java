@@ -28,6 +28,7 @@ public final class Supervision {
   private final Guard guard;
   private String type = "";
   private boolean builtIn;
+  private boolean pausesOnFailure;
   private boolean sandboxed;
   private boolean needsSecondTry;
   private int crashes;
@@ -46,6 +47,7 @@ public final class Supervision {
   public ExecutionHandle open(Program program, History history) {
     type = history.getStart().getType();
     builtIn = program.jar().isEmpty();
+    pausesOnFailure = program.pausesOnFailure(type);
     usage.clearBytes();
     sandboxed |= supervisor.needsSandbox(usage.workflow());
     sandboxed |= CheckpointPieces.areNeededFor(history.getCheckpoint()); // Too slow for the lane.
@@ -72,6 +74,11 @@ public final class Supervision {
   /** Whether the workflow is a plain transaction, which has no code that a user could repair. */
   public boolean isBuiltIn() {
     return builtIn;
+  }
+
+  /** Whether its type asks for a pause in place of any end that its program did not ask for. */
+  public boolean pausesOnFailure() {
+    return pausesOnFailure;
   }
 
   /** Whether dropping the workflow's execution would help a heap that is low. */

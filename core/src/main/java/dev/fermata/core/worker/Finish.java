@@ -92,7 +92,9 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     var verdict = conflict.getVerdict();
     var contested =
         parts.stream().filter(part -> part.getShard() == conflict.getShard()).findFirst();
-    if (verdict == Verdict.OVERFLOW) {
+    if (verdict == Verdict.OVERFLOW && run.supervision.pausesOnFailure()) {
+      aborted(Endings.OVERFLOW.toBuilder().setPause(true).build());
+    } else if (verdict == Verdict.OVERFLOW) {
       run.verify(execution, () -> end(Endings.OVERFLOW));
     } else if (verdict == Verdict.RESERVED && contested.isPresent()) {
       lookForFreeCopies(contested.get());

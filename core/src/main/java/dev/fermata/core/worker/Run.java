@@ -513,7 +513,7 @@ final class Run {
   }
 
   /**
-   * Runs a step and handles its failures. An interpreter bug aborts the workflow, so that it cannot
+   * Runs a step and handles its failures. An interpreter bug stops the workflow, so that it cannot
    * crash one worker after another.
    */
   private void guarded(Runnable step) {
@@ -584,7 +584,12 @@ final class Run {
     loader.load(Load.newBuilder());
   }
 
+  /** Aborts the workflow, or pauses it if its type asks for that. */
   void giveUp(Ending ending) {
+    if (supervision.pausesOnFailure()) {
+      pause(Append.newBuilder(), ending.getReason(), ending.getDetail());
+      return;
+    }
     conflictRetry.leave();
     append(Append.newBuilder().setEnding(ending));
   }

@@ -230,7 +230,7 @@ public final class Program {
     return code().classes();
   }
 
-  boolean pausesOnFailure(String type) {
+  public boolean pausesOnFailure(String type) {
     var entry = workflows.get(Namespace.localName(type));
     return entry != null && entry.method().getAnnotation(Workflow.class).pauseOnFailure();
   }
