@@ -279,6 +279,19 @@ class TypedTakesIT {
   }
 
   @Test
+  void eachOutlineMayHaveItsFullSize() {
+    var parts =
+        IntStream.range(0, 100).mapToObj(n -> "{'names': ['%090d'], 'type': 0}".formatted(n));
+    var types = "[{'kind': 'RECORD', 'parts': %s}]".formatted(parts.toList());
+    var takes = Collections.nCopies(2, "{'channel': 'typed-two', 'key': 'k', 'match': {'a': 1}}");
+    var body =
+        "{'take': %s, 'outlines': [{'takes': [0], 'types': %s}, {'takes': [1], 'types': %s}]}"
+            .formatted(takes, types, types);
+
+    assertThat(http.transact("typed-two", body).path("reason").asText()).isEqualTo("no-match");
+  }
+
+  @Test
   void aTakeGoesWithoutAnOutlineThatWouldMakeItsRequestTooLarge() {
     var notes = filled("typed-full", Note.class, "{'text': null}");
     var rest =

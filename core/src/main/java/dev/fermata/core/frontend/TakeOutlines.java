@@ -50,7 +50,6 @@ final class TakeOutlines {
     int takeCount = body.kind(takes) == JsonText.Kind.ARRAY ? body.size(takes) : 0;
     var all = new ArrayList<TakeOutline>();
     var described = new HashSet<Integer>();
-    int bytes = 0;
     long copiedBytes = 0;
     for (var json : asList(FIELD, body.tree(body.field(JsonText.ROOT, FIELD)))) {
       var each = TakeOutline.newBuilder();
@@ -60,9 +59,9 @@ final class TakeOutlines {
         each.addTakes(index);
       }
       items(json, "types").forEach(type -> each.getOutlineBuilder().addTypes(type(type)));
-      bytes += each.getOutline().getSerializedSize();
+      int bytes = each.getOutline().getSerializedSize();
       require(each.getTakesCount() > 0 && each.hasOutline() && bytes <= MAX_BYTES);
-      copiedBytes += (long) each.getOutline().getSerializedSize() * each.getTakesCount();
+      copiedBytes += (long) bytes * each.getTakesCount();
       require(copiedBytes <= MAX_COPIED_BYTES);
       Outlines.check(each.getOutline());
       all.add(each.build());

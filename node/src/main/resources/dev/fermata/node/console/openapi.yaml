@@ -130,8 +130,8 @@ paths:
                 outlines:
                   description: >-
                     The Java client adds these, so that a take finds its record in any spelling. Each names takes by their
-                    indexes, and describes the record's types as the message `Outline` in `space.proto` does. They may have
-                    16 KiB in all, and do not count when a repeat is compared.
+                    indexes, and describes the record's types as the message `Outline` in `space.proto` does. Each may have
+                    16 KiB, and all 4 MiB if counted once for each take. They do not count when a repeat is compared.
                   type: array
                   items:
                     type: object
@@ -703,7 +703,7 @@ paths:
                   minimum: 1
                   maximum: 1024
                   description: Without it there are 8, and the cluster adds more as it grows.
-                replicas: { type: integer, minimum: 1, maximum: 5, default: 3 }
+                replicas: { type: integer, enum: [1, 3, 5], default: 3 }
                 origin:
                   type: string
                   description: >-
