@@ -143,12 +143,17 @@ public interface Flow {
   @Waits
   void sleep(Duration duration);
 
-  /** The time when this line first ran. */
+  /**
+   * The time when this line first ran, also after a failover. After a rewind it is read anew if
+   * something different has reached this branch before it.
+   */
   @Waits
   Instant now();
 
   /**
-   * An unguessable number from 0 to below {@code bound}, the same whenever this line runs again.
+   * An unguessable number from 0 to below {@code bound}, the same whenever this line runs again. It
+   * follows from the branch's place among the forks and its count of draws, so a rewind that
+   * changes those changes it.
    */
   long random(long bound);
 
