@@ -67,10 +67,34 @@ class CatchingUpTest {
             "left 30, wait; ask b, right 10, ask c, right 40");
     assertThat(run.status().hasPaused()).as("before any wait has timed out").isTrue();
 
+    assertThat(run.paused().getDetail()).contains("left");
+    Outcomes.assertDoubtsAReply(run);
     send(run, Rewound.RIGHT, "to-b-or-c");
     skip(180);
 
-    assertThat(run.status().getPaused().getReason()).isEqualTo("conflict");
+    run.resume();
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(requests()).containsExactly("a", "c", "b");
+
+    run.waive();
+    send(run, Rewound.LEFT, "next");
+    skip(39);
+    assertThat(run.isRunning() && !run.status().hasPaused()).as("its last wait goes on").isTrue();
+    skip(2);
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(Text.class).text()).isEqualTo("late next to-b-or-c none");
+  }
+
+  @Test
+  void withTheSameQuestionsItCatchesUpInTheTimeOfItsTimers() {
+    var plan = "left 30, wait; ask a, right 10, ask c, right ";
+    var run = rewound(plan + 40, plan + "040");
+
+    skip(48);
+    assertThat(run.isRunning() && !run.status().hasPaused()).as("%s", run.status()).isTrue();
+    skip(2);
+    assertThat(run.isRunning()).isFalse();
+    assertThat(run.result(Text.class).text()).isEqualTo("none late none none");
   }
 
   /** The first plan gets a message after 35 minutes. Its commit finds that the plan has changed. */
@@ -82,6 +106,7 @@ class CatchingUpTest {
     skip(25);
     cluster.put(Rewound.PLANS, new Text(newPlan));
     cluster.take(Rewound.PLANS, new Text(plan), 1);
+    assertThat(run.status().hasPaused()).as("before its commit").isFalse();
     send(run, Rewound.BELL, "ring");
     skip(1);
     return run;

@@ -32,10 +32,13 @@ class RandomListenersTest {
   private static final Duration TICK = Duration.ofMinutes(5);
   private static final int NEVER = -1;
 
+  /** Its bugs have taken up to 180 seeds to show. Outside CI, few enough to wait for. */
+  private static final int SEEDS = System.getenv("CI") != null ? 180 : 12;
+
   /** In seed 48 one branch comes to a new deed while another has yet to make its old ones. */
   static IntStream seeds() {
     return IntStream.concat(
-            IntStream.of(48), IntStream.range(0, Integer.getInteger("listeners.seeds", 12)))
+            IntStream.of(48), IntStream.range(0, Integer.getInteger("listeners.seeds", SEEDS)))
         .distinct();
   }
 

@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GeneratedRewindsTest {
   private static final int ITEM_COUNT = 4;
   private static final int RUNS = 4;
+  private static final List<Kind> STEADY_KINDS =
+      List.of(Kind.SEQUENCE, Kind.MOVE, Kind.FORKS, Kind.RACE, Kind.SLEEP, Kind.COMMON_CALL);
 
   private int ids;
 
@@ -52,13 +54,13 @@ class GeneratedRewindsTest {
           .doesNotHaveDuplicates();
       assertThat(trial.racer.requests()).doesNotHaveDuplicates();
       if (!isAtGate) {
+        assertThat(trial.mayDiffer()).as("whether a conflict has a reason").isTrue();
         assertConflict(run, "oracle/");
         return;
       }
       trial.openGate(runs < RUNS);
     }
-    var expected = new ArrayList<String>();
-    addSubjects(trial.root, trial.items, "", expected);
+    var expected = trial.subjectsFor(trial.items);
     if (trial.subjects().size() == expected.size()) {
       run.committed();
       assertThat(trial.subjects()).containsExactlyInAnyOrderElementsOf(expected);
@@ -69,14 +71,28 @@ class GeneratedRewindsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void deedsThatAreAlwaysTheSameNeverConflict(long seed) {
+    var trial = new Trial(seed, STEADY_KINDS);
+    var run = trial.start("deeds");
+    for (int runs = 1; runs <= RUNS; runs++) {
+      assertThat(trial.runsToGate(run, runs)).as(run.status().getPaused().getDetail()).isTrue();
+      trial.openGate(runs < RUNS);
+    }
+
+    assertThat(run.result(String.class)).isEqualTo(trial.items.toString());
+    assertThat(trial.subjects())
+        .containsExactlyInAnyOrderElementsOf(trial.subjectsFor(trial.items));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void questionsNeverConflictAndAnEqualOneGetsItsAnswer(long seed) {
     var trial = new Trial(seed);
     var run = trial.start(Generated.QUESTIONS);
     long mostCommonCalls = 0;
     for (int runs = 1; runs <= RUNS; runs++) {
       assertThat(trial.runsToGate(run, runs)).isTrue();
-      var made = new ArrayList<String>();
-      addSubjects(trial.root, trial.items, "", made);
+      var made = trial.subjectsFor(trial.items);
       assertThat(trial.subjects()).containsAll(made);
       mostCommonCalls = Math.max(mostCommonCalls, Collections.frequency(made, "common"));
       trial.openGate(runs < RUNS);
@@ -99,6 +115,10 @@ class GeneratedRewindsTest {
     final Set<Set<Integer>> seen = new HashSet<>();
 
     Trial(long seed) {
+      this(seed, List.of(Kind.values()));
+    }
+
+    Trial(long seed, List<Kind> kinds) {
       random = new Random(seed * 0x9e3779b97f4a7c15L);
       cluster =
           random.nextBoolean()
@@ -110,7 +130,7 @@ class GeneratedRewindsTest {
       if (random.nextBoolean()) {
         racer.answer(ask -> ask);
       }
-      root = step(Kind.SEQUENCE, random, 3);
+      root = step(Kind.SEQUENCE, kinds, random, 3);
       change(cluster, items, seen, random);
     }
 
@@ -139,6 +159,18 @@ class GeneratedRewindsTest {
       held.answer(held.request());
     }
 
+    /** Whether a rewind has changed which deeds there are, or may have changed a time in one. */
+    boolean mayDiffer() {
+      return seen.stream().map(this::subjectsFor).distinct().count() > 1
+          || (seen.size() > 1 && oracle.requests().stream().anyMatch(it -> !it.detail().isEmpty()));
+    }
+
+    List<String> subjectsFor(Set<Integer> present) {
+      var all = new ArrayList<String>();
+      addSubjects(root, present, "", all);
+      return all.stream().sorted().toList();
+    }
+
     List<String> subjects() {
       return oracle.requests().stream().map(Ask::subject).toList();
     }
@@ -158,11 +190,11 @@ class GeneratedRewindsTest {
     } while (random.nextBoolean() || !seen.add(Set.copyOf(items)));
   }
 
-  private Step step(Kind kind, Random random, int depth) {
+  private Step step(Kind kind, List<Kind> kinds, Random random, int depth) {
     var steps = new ArrayList<Step>();
     boolean nests = Set.of(Kind.SEQUENCE, Kind.IF, Kind.FORK_EACH, Kind.FORKS).contains(kind);
     for (int i = nests && depth > 0 ? 2 + random.nextInt(3) : 0; i > 0; i--) {
-      steps.add(step(Kind.values()[random.nextInt(Kind.values().length)], random, depth - 1));
+      steps.add(step(kinds.get(random.nextInt(kinds.size())), kinds, random, depth - 1));
     }
     return new Step(++ids, kind, random.nextInt(ITEM_COUNT), steps);
   }

@@ -542,6 +542,14 @@ class TriggersTest {
     cluster.<Json>done(then -> cluster.lane().triggers().delete("t", then));
     Json all = cluster.done(then -> cluster.lane().triggers().list(then));
     assertThat(all).isEqualTo(json("{'triggers': []}"));
+
+    for (var some = paused(); !some.isEmpty(); some = paused()) {
+      some.forEach(id -> cluster.lane().clientService().cancel(id, _ -> {}));
+      pass(Duration.ofMillis(50));
+    }
+    pass(Duration.ofMinutes(5));
+    assertThat(Stream.of("", ".state", ".aside"))
+        .allMatch(it -> rows("fermata.triggers" + it).isEmpty());
   }
 
   @Test
