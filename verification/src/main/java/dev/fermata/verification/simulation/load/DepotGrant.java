@@ -131,16 +131,19 @@ final class DepotGrant {
     }
   }
 
-  /** As the gateway does it. */
+  /** As the gateway does it. A node that is cut off must not even begin to read. */
   private void read() {
     var judge = judge("a read");
     var queries = List.of(Patterns.everyKeyOf(BINS));
     clients.<Snapshots.Reading>ask(
         (lane, then) -> {
           var service = lane.clientService();
-          service
-              .grants()
-              .read(team, Stream.of(BINS), it -> service.read(team, queries, 10, null, it), then);
+          Consumer<Consumer<Outcome<Snapshots.Reading>>> read =
+              answer -> {
+                judge.accept(true);
+                service.read(team, queries, 10, null, answer);
+              };
+          service.grants().read(team, Stream.of(BINS), read, then);
         },
         outcome -> {
           if (outcome instanceof Outcome.Done || isForbidden(outcome)) {

@@ -124,8 +124,8 @@ public final class TenantLoad {
 
   private void checkBins(List<Row> rows) {
     long left = rows.stream().filter(it -> it.getKey().isEmpty()).mapToLong(Row::getCount).sum();
-    if (left != BINS - (long) teams.size() * Team.ORDERS) {
-      world.fail(Check.HONEST_ANSWERS, "each order took one bin, and that leaves " + left);
+    if (left != BINS - (long) teams.size() * Team.ORDERS / 2) {
+      world.fail(Check.HONEST_ANSWERS, "every other order took a bin, and that leaves " + left);
     }
   }
 

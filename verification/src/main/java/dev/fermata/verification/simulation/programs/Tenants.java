@@ -45,7 +45,12 @@ public final class Tenants {
     long draw = flow.random(Integer.MAX_VALUE);
     var tariff = flow.read(Channels.named("tariffs", Tariff.class).at(""));
     var paid = flow.call(PAY, invoice);
-    var _ = flow.take(Channels.named("bins", Bin.class).in(DEPOT).at(""));
+    var bins = Channels.named("bins", Bin.class).in(DEPOT);
+    if (invoice.number() % 2 == 0) {
+      var _ = flow.take(bins.at(""));
+    } else {
+      flow.put(bins.at("returned"), new Bin()); // Only its commit needs the grant.
+    }
     var approval = flow.receive(APPROVALS);
     flow.reply(approval, new Ack(draw));
     flow.atCommit(BOOK, tariff);
