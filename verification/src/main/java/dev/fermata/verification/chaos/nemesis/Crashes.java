@@ -1,12 +1,16 @@
 package dev.fermata.verification.chaos.nemesis;
 
+import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Layout.Group;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** Faults that kill, pause or restart processes. Each returns a description of what it did. */
 final class Crashes {
+  private static final int STARVED_SLICES = 50;
+
   private Crashes() {}
 
   static String kill(Testbed testbed) {
@@ -31,6 +35,19 @@ final class Crashes {
     testbed.waitForReaction();
     testbed.cluster.resume(target.node());
     return "freeze " + target;
+  }
+
+  /**
+   * Like a crowded machine, but for the nodes alone, so that the services still tell true times.
+   */
+  static String starve(Testbed testbed) {
+    for (int slice = 0; slice < STARVED_SLICES; slice++) {
+      var stopped = testbed.nodes().stream().filter(_ -> testbed.random.nextBoolean()).toList();
+      stopped.forEach(testbed.cluster::pause);
+      Await.sleep(Duration.ofMillis(testbed.random.nextLong(20, 200)));
+      stopped.forEach(testbed.cluster::resume);
+    }
+    return "stop every node for half of the time, in short slices";
   }
 
   /** The successor dies while it is still finishing its predecessor's commits. */

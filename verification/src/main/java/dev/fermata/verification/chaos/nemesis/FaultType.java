@@ -12,6 +12,8 @@ public enum FaultType {
   KILL(CRASH, Need.NOTHING, Crashes::kill),
   STOP(CRASH, Need.NOTHING, Crashes::stop),
   PAUSE(FREEZE, Need.NOTHING, Crashes::freeze),
+  /** It counts as a crash, since a freeze would excuse a call that is sent too late. */
+  STARVE(CRASH, Need.NOTHING, Crashes::starve),
   SUCCESSOR(CRASH, Need.NOTHING, Crashes::killSuccessorToo),
   MAJORITY(FREEZE, Need.NOTHING, Crashes::takeMajority),
   REBOOT(CRASH, Need.NOTHING, Crashes::rebootAll),
