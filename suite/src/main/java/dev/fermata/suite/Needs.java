@@ -29,11 +29,18 @@ record Needs(int cores, int niceness, boolean downloads) {
 
   private static final Map<String, Needs> EXCEPTIONS =
       Map.of(
-          "cli/ChaosIT", new Needs(18, 0, false),
-          "cli/ReproductionsIT", OWN_CORES,
-          "cli/DocumentsIT", new Needs(3, 0, true),
-          "replication/SimulationTest", SPARE_TIME,
-          "verification/SimulationTest", SPARE_TIME);
+          "cli/ChaosIT",
+          new Needs(18, 0, false),
+          "cli/ReproductionsIT",
+          OWN_CORES,
+          "cli/DocumentsIT",
+          new Needs(3, 0, true),
+          "replication/SimulationTest",
+          SPARE_TIME,
+          "verification/PlantedBugsIT",
+          new Needs(3, 10, false),
+          "verification/SimulationTest",
+          SPARE_TIME);
 
   static Needs of(TestClass test) {
     var usual = IN_REAL_TIME.contains(test.module().name()) ? REAL_TIME : VIRTUAL_TIME;
