@@ -107,8 +107,7 @@ public final class DossierLoad {
     }
     for (int n = 0; n < DOSSIERS; n++) {
       var id = idOf(n);
-      // While ids are freed by purges, nobody could tell how many children to wait for.
-      var matter = new Dossiers.Case(teamOf(n), random.chance(0.2) && !purging);
+      var matter = new Dossiers.Case(teamOf(n), random.chance(0.2));
       unjudged.add(id);
       clients.later("a dossier", random.between(0, millis), () -> start(id, matter));
     }
@@ -142,18 +141,19 @@ public final class DossierLoad {
   }
 
   /** It never stops, since a child may be started, and be paused, at any later time. */
-  private void keepRepairing(Clients restored) {
+  private void keepRepairing(Clients at) {
     var paused = Browse.newBuilder().setPaused(true).setNewestFirst(true).setLimit(250).build();
-    restored.<Page>ask(
+    at.<Page>ask(
         (lane, then) -> lane.inspector().list(paused, then),
         outcome -> {
           if (outcome instanceof Outcome.Done<Page>(var page)) {
             page.workflows().stream()
                 .filter(it -> List.of("dossier", "digest").contains(it.getType()))
-                .forEach(it -> ask(restored, cureFor(it)));
+                .forEach(it -> ask(at, cureFor(it)));
           }
         });
-    world.scheduler.after(POLL_MILLIS, () -> keepRepairing(restored));
+    registry.endings.keySet().forEach(purges::release);
+    world.scheduler.after(POLL_MILLIS, () -> keepRepairing(at));
   }
 
   /**
@@ -279,11 +279,12 @@ public final class DossierLoad {
         purges.release(id);
       }
     }
-    if (unjudged.isEmpty()
-        && starting.isEmpty()
-        && (purging || TEAMS.stream().allMatch(this::hasItsDigests))) {
+    if (unjudged.isEmpty() && starting.isEmpty() && TEAMS.stream().allMatch(this::hasItsDigests)) {
       isDone = true;
       world.reach(CoveragePoint.DOSSIERS_DONE);
+      if (purging) {
+        keepRepairing(clients);
+      }
     } else {
       clients.later("the dossiers' endings", POLL_MILLIS, this::awaitEndings);
     }
@@ -308,6 +309,7 @@ public final class DossierLoad {
 
   /**
    * Parents share the child that has the team's id if its input is theirs, and else get their own.
+   * So do all once it is purged.
    */
   private boolean hasItsDigests(String team) {
     var parents = resultsOf("dossier", team);
@@ -317,10 +319,10 @@ public final class DossierLoad {
     }
     long expected = 1 + parents.stream().filter(it -> !it.equals(shared.path("result"))).count();
     int children = resultsOf("digest", team).size();
-    if (children > expected) {
+    if (children > (purging ? parents.size() : expected)) {
       world.fail(Check.HONEST_ANSWERS, "%s have had %d children".formatted(parents, children));
     }
-    return children == expected;
+    return children >= expected;
   }
 
   private List<JsonNode> resultsOf(String type, String team) {
