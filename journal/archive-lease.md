@@ -15,7 +15,7 @@ No cluster can both commit without its store and be fenced through it.
 | Who pays | Only a cluster whose standby has announced itself | `promote --peers` needs no standby. It would have to refuse, or to fence nobody, just when a region is lost. |
 | | **Every cluster with an archive** | |
 | Lost acks | Each ack waits for a cut | None would be lost. But each would take half a second, and for ever while any shard is down. |
-| | **Those since the last cut are lost** | |
+| | **Those since the last cut are lost**, unless the old cluster [can add one more](bugs/1047-acks-after-the-last-cut.md) | |
 
 ## Rules
 

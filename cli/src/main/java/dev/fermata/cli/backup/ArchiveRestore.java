@@ -138,6 +138,16 @@ public final class ArchiveRestore extends Restore {
     }
   }
 
+  void requireCurrent() {
+    Promotion.requireCurrent(archive, archive.latest());
+  }
+
+  Promotion beginFence(String heir, Promotion.Word word) {
+    var promotion = Promotion.begin(archive, heir, System.currentTimeMillis(), word);
+    goal = promotion.last();
+    return promotion;
+  }
+
   /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
   Promotion fenceFor(String heir, Promotion.Word word) {
     var promotion = Promotion.fence(archive, heir, System.currentTimeMillis(), word);

@@ -24,7 +24,10 @@ import picocli.CommandLine.Parameters;
       "  fermata promote 's3://tidewell/archive?region=eu-west-1' --cluster http://10.1.0.1:7100"
     })
 public final class PromoteCommand implements Callable<Integer> {
-  record Result(String cluster, String position) {}
+  /**
+   * @param complete whether it is sure to have all that the old cluster has confirmed
+   */
+  record Result(String cluster, String position, boolean complete) {}
 
   @Parameters(paramLabel = "URL", showDefaultValue = Visibility.NEVER, description = "The archive.")
   private String url = "";
@@ -43,6 +46,12 @@ public final class PromoteCommand implements Callable<Integer> {
               + " Without it, workflows pause as after a restore if it may be a copy.")
   private boolean original;
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Goes on even if the old cluster is known to have taken writes long after the last cut.")
+  private boolean acceptLoss;
+
   @Mixin private RestoreTarget target = new RestoreTarget();
   @Mixin private Output output = new Output();
 
@@ -50,6 +59,9 @@ public final class PromoteCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var restore = new ArchiveRestore(url);
     restore.requireSound(target.services);
+    if (!acceptLoss) {
+      restore.requireCurrent();
+    }
     try (var client = target.namesNodes() ? target.found(restore) : target.connect()) {
       var cluster = client.cluster();
       if (!cluster.path("origin").asText().startsWith(restore.name())
@@ -60,30 +72,36 @@ public final class PromoteCommand implements Callable<Integer> {
       var heir = cluster.path("id").asText();
       restore.requirePromotable(client, heir);
       restore.follow(client, new Meter());
-      var promotion = restore.fenceFor(heir, new Promotion.Word(neverForced, original));
+      var word = new Promotion.Word(neverForced, original);
+      var foreseen = restore.beginFence(heir, word);
       long fencedAtNanos = System.nanoTime();
       Output.tell(
-          "The archive ends at %s. Waiting %d s for the old cluster's lease to run out...",
+          "The archive is at %s. Waiting %d s for the old cluster's last cut, and for its lease to run out...",
           restore.point(), Promotion.WAIT.toSeconds());
-      if (!promotion.doubt().isEmpty()) {
+      if (!foreseen.doubt().isEmpty()) {
         Output.tell(
             "%s If you know better, interrupt this, and see 'fermata promote --help'.",
-            promotion.doubt());
+            foreseen.doubt());
       }
       restore.follow(client, _ -> {});
       Thread.sleep(Promotion.WAIT.minusNanos(System.nanoTime() - fencedAtNanos));
-      if (promotion.doubt().isEmpty()) {
+      var promotion = restore.fenceFor(heir, word);
+      if (promotion.stopsTheOldCluster()) {
         Output.tell("The old cluster is fenced.");
       }
       restore.load(client, promotion);
       target.finish(restore, client);
       var position = SerialOrder.text(restore.manifest().getOrigin().getPosition());
-      var result = new Result(heir, position);
+      var result = new Result(heir, position, promotion.losesNothing());
+      var loss =
+          result.complete
+              ? "It has all that the old one confirmed, up to " + position
+              : "The old one has added no last cut, so whatever it committed above "
+                  + position
+                  + " is lost";
       output.print(
           result,
-          _ ->
-              "Cluster %s serves. What the old one committed above %s is lost.%n%s"
-                  .formatted(result.cluster, position, target.place()));
+          _ -> "Cluster %s serves. %s.%n%s".formatted(result.cluster, loss, target.place()));
       tellWhatIsKnown(promotion);
     }
     return 0;
@@ -95,6 +113,10 @@ public final class PromoteCommand implements Callable<Integer> {
           "%s So the old cluster may still serve: make sure that it is stopped. As for the new one: %s",
           promotion.doubt(), RestoreCommand.PAUSES);
       return;
+    }
+    if (!promotion.stopsTheOldCluster()) {
+      Output.tell(
+          "The old cluster's release has no lease. It serves reads, and takes writes until it reaches the store: make sure that it is stopped.");
     }
     var waived = promotion.last().getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
     if (!waived.isEmpty()) {

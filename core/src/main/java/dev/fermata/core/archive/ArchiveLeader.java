@@ -48,11 +48,15 @@ public final class ArchiveLeader {
 
     boolean isReadOnly();
 
+    /** The version of the view that made it read-only, once it is at rest; or else 0. */
+    long quietSince();
+
     /** Calls back once their services' rates allow these calls. */
     void pace(List<Intent> calls, Runnable then);
   }
 
-  private record Round(OpenCut request, long ticket, long index, Cuts.Cut cut, long atMillis) {}
+  private record Round(
+      OpenCut request, long ticket, long index, Cuts.Cut cut, long atMillis, long quietSince) {}
 
   private final int shard;
   private final Host host;
@@ -70,6 +74,8 @@ public final class ArchiveLeader {
 
   /** The mark once all that this leader has proposed is applied. */
   private ArchiveMark proposed;
+
+  private long noteStallAtMillis = Long.MIN_VALUE;
 
   public ArchiveLeader(
       int shard,
@@ -119,11 +125,25 @@ public final class ArchiveLeader {
       round.cut.abandon();
     }
     gate.tick();
+    noteAStall(settings);
     if (cutter != null) {
       cutter.tick();
     }
     if (abandoned != null) {
       abandoned.tick(settings);
+    }
+  }
+
+  /** Tells a later promotion that it would lose more than a moment. */
+  private void noteAStall(ArchiveSettings settings) {
+    var mark = host.mark();
+    if (CutLease.millisWithoutACut(mark, host.shardTime()) > Promotion.STALL.toMillis()
+        && Cutter.isWanted(settings)
+        && host.isOpen()
+        && loop.millis() >= noteStallAtMillis) {
+      noteStallAtMillis = loop.millis() + Promotion.STALL.toMillis();
+      access.use(
+          settings.getUrl(), it -> it.noteStallAfter(mark.getWrittenCut()), _ -> {}, _ -> {});
     }
   }
 
@@ -152,8 +172,10 @@ public final class ArchiveLeader {
     if (mark.getSettingsSince() >= proposed.getSettingsSince()) {
       // Under another rule, any deed may have left without a cut.
       boolean sameRule = proposed.hasRule() && proposed.getRule().equals(mark.getRule());
+      boolean sameCut = proposed.getWrittenCut() == mark.getWrittenCut();
       proposed =
           mark.toBuilder()
+              .setWrittenSince(sameCut ? proposed.getWrittenSince() : host.shardTime())
               .setRuleSince(sameRule ? proposed.getRuleSince() : host.shardTime())
               .build();
     }
@@ -189,9 +211,12 @@ public final class ArchiveLeader {
     }
   }
 
-  /** Without it, logging the request's mark would close the shard. */
+  /**
+   * Without it, logging the request's mark would close the shard. A fenced one is closed anyway.
+   */
   private boolean hasLease(OpenCut request) {
-    return lease.covers(request.getMark().getSettingsSince(), loop.millis());
+    return router.view().getArchive().getState() == ArchiveSettings.State.FENCED
+        || lease.covers(request.getMark().getSettingsSince(), loop.millis());
   }
 
   /** This node may see another folder at that path, or have another key. */
@@ -230,9 +255,17 @@ public final class ArchiveLeader {
         round.cut.abandon();
       }
       shipper.prepare(request, router.view().getRequiredFormat());
-      round = new Round(request, gate.onOpened(), log.appliedIndex(), cuts.open(), loop.millis());
+      round =
+          new Round(
+              request,
+              gate.onOpened(),
+              log.appliedIndex(),
+              cuts.open(),
+              loop.millis(),
+              host.quietSince());
     }
-    var opened = ArchiveResponse.newBuilder().setTicket(round.ticket);
+    var opened =
+        ArchiveResponse.newBuilder().setTicket(round.ticket).setQuietSince(round.quietSince);
     reply.accept(opened.setShards(host.shardsAtLastSplit()).build());
   }
 

@@ -1,6 +1,8 @@
 package dev.fermata.core.archive;
 
 import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveMark;
+import dev.fermata.core.schema.ArchiveSettings;
 import java.time.Duration;
 
 /**
@@ -23,10 +25,20 @@ public final class CutLease {
    * needs to agree with no other. The clocks of the two writers must too, since a write that hung
    * can reach the store long after its cut was made.
    */
-  static boolean heldAt(ArchiveCut fence, Archive archive) {
-    long number = fence.getNumber();
-    return covers(fence.getFencedWallMillis() - fence.getWallMillis())
-        && covers(archive.writtenAtMillis(number) - archive.writtenAtMillis(number - 1));
+  static boolean heldAt(long fencedWallMillis, ArchiveCut last, Archive archive) {
+    return covers(fencedWallMillis - last.getWallMillis())
+        && covers(archive.fencedAtMillis() - archive.writtenAtMillis(last.getNumber()));
+  }
+
+  /** Whether a shard must take no more writes, since all of them would be lost with its cluster. */
+  public static boolean hasRunOut(ArchiveMark mark, ArchiveSettings settings, long shardTime) {
+    return settings.getState() != ArchiveSettings.State.OFF
+        && millisWithoutACut(mark, shardTime) > LENGTH.toMillis();
+  }
+
+  /** It is 0 before the first cut, since nobody can rely on the archive yet. */
+  static long millisWithoutACut(ArchiveMark mark, long shardTime) {
+    return mark.getWrittenCut() == 0 ? 0 : shardTime - mark.getWrittenSince();
   }
 
   private static boolean covers(long ageMillis) {

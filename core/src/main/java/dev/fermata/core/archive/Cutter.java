@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a cut is opened only after the one before it is known to be in the archive, and
  * shards are told that it is written only once this very try has created it.
+ *
+ * <p>Invariant: a fenced cluster adds one cut at most, which was opened with every shard at rest.
  */
 final class Cutter {
   private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
@@ -101,7 +103,7 @@ final class Cutter {
   }
 
   void tick() {
-    if (!busy && !access.isClosed() && isWanted(router.view().getArchive())) {
+    if (!busy && !access.isClosed() && hasWork(router.view().getArchive())) {
       busy = true;
       beganAtMillis = loop.millis();
       // A deposed cutter may know a cut so old that its successor has been pruned.
@@ -117,13 +119,27 @@ final class Cutter {
     return settings.getState() == State.RUNNING || settings.getState() == State.STOPPING;
   }
 
+  private boolean hasWork(ArchiveSettings wanted) {
+    return wanted.getState() == State.FENCED
+        ? !wanted.equals(settings) || latest == null || !isLast(latest)
+        : isWanted(wanted);
+  }
+
+  private static boolean isLast(ArchiveCut cut) {
+    return cut.getComplete() || cut.getEnd() != ArchiveCut.End.NONE;
+  }
+
+  private boolean isFenced() {
+    return settings.getState() == State.FENCED;
+  }
+
   private void begin() {
     var wanted = router.view().getArchive();
     if (!wanted.equals(settings)) {
       latest = null;
       settings = wanted;
     }
-    if (!isWanted(settings)) {
+    if (!hasWork(settings)) {
       end("");
     } else if (settings.getState() == State.STOPPING) {
       use(Archive::stop, this::report);
@@ -151,8 +167,10 @@ final class Cutter {
 
   private void goOnFrom(ArchiveCut previous) {
     latest = previous;
-    if (previous.getEnd() == ArchiveCut.End.NONE) {
+    if (!isLast(previous)) {
       open(previous);
+    } else if (isFenced() || previous.getComplete()) {
+      end("");
     } else {
       report(previous.getEnd());
     }
@@ -189,8 +207,15 @@ final class Cutter {
           return request;
         },
         opened -> {
+          if (isFenced()
+              && opened.stream().anyMatch(it -> it.getQuietSince() < settings.getSince())) {
+            end("the cluster is fenced, and has yet to come to rest");
+            return;
+          }
+
           var cut =
               ArchiveCut.newBuilder()
+                  .setComplete(isFenced())
                   .setNumber(open.getNumber())
                   .setManifest(Backups.manifest(router.view()))
                   .setStoreIdentity(storeIdentity)
@@ -225,7 +250,7 @@ final class Cutter {
     if (draft.getManifest().getShards() != opened.size()
         || opened.stream().anyMatch(shard -> shard.getShards() > opened.size())) {
       end("a shard is splitting");
-    } else if (view.getArchive().getState() != State.RUNNING) {
+    } else if (view.getArchive().getState() != State.RUNNING && !draft.getComplete()) {
       end(""); // Its lease could outlast the wait before a stop by force.
     } else if (view.getDeployedIn() != draft.getManifest().getDeployedIn()) {
       end("a program was deployed just then"); // A tail could need a program that the cut lacks.

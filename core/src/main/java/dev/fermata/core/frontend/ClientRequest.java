@@ -165,7 +165,7 @@ final class ClientRequest<T> {
   void deferForReadOnly() {
     end(
         new Outcome.Unknown<>(
-            "The cluster is read-only, or cannot reach its archive's store. Send the same request again later, or to the cluster that replaces it."));
+            "The cluster is read-only, cannot reach its archive's store, or has long added nothing to it. Send the same request again later, or to the cluster that replaces it."));
   }
 
   private void giveUp() {

@@ -58,6 +58,11 @@ record ArchiveHost(Shard shard, Term term, HomeLeader home, WriteGate gate)
   }
 
   @Override
+  public long quietSince() {
+    return gate.quietSince(home.committing(), home.services());
+  }
+
+  @Override
   public long shardTime() {
     return term.now();
   }

@@ -198,9 +198,9 @@ final class ShardLeader implements Server {
   private Census census() {
     var mark = shard.archiveMark.get();
     var services = home.services();
-    boolean sending = services.stream().anyMatch(service -> service.getInFlight() > 0);
+
     return Census.newBuilder()
-        .setQuietSince(gate.quietSince(home.committing(), sending))
+        .setQuietSince(gate.quietSince(home.committing(), services))
         .setCommitting(home.committing())
         .setActive(home.active())
         .setRunning(home.running())

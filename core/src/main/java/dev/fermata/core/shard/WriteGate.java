@@ -1,24 +1,27 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.archive.ArchiveLease;
+import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.WriteMode;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocks writes to a shard while the cluster is read-only, or its node lacks the {@link
- * ArchiveLease}. Clients' writes are refused. Workers' appends, with which every commit begins,
- * wait here. Reads, and the commits that are already open, continue.
+ * Blocks writes to a shard while the cluster is read-only, its node lacks the {@link ArchiveLease},
+ * or the last {@link CutLease} has run out. Clients' writes are refused. Workers' appends, with
+ * which every commit begins, wait here. Reads, and the commits that are already open, continue.
  *
  * <p>The mode comes with the view and is then logged, so a later leader obeys it even if its own
  * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts, commits and
@@ -137,7 +140,10 @@ final class WriteGate implements Server {
   }
 
   boolean isOpen() {
-    return !mode.getReadOnly() && hasLease();
+    return !mode.getReadOnly()
+        && hasLease()
+        && !CutLease.hasRunOut(
+            shard.archiveMark.get(), shard.router.view().getArchive(), term.now());
   }
 
   private boolean hasLease() {
@@ -148,10 +154,10 @@ final class WriteGate implements Server {
   /**
    * The version of the view that made the shard read-only, once that has taken full effect, or else
    * 0.
-   *
-   * @param sending whether any call has a sender, who may not have sent it yet
    */
-  long quietSince(int committing, boolean sending) {
+  long quietSince(int committing, List<ServiceCensus> services) {
+    // The sender of a call that is in flight may not have sent it yet.
+    boolean sending = services.stream().anyMatch(service -> service.getInFlight() > 0);
     if (sending && shard.loop.millis() - modeKnownAtMillis <= DeedGate.LEAVES_WITHIN_MILLIS) {
       return 0;
     }

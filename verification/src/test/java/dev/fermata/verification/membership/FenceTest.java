@@ -1,21 +1,27 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.ServiceSettings;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.verification.known.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only one cluster acts at a time, and a promotion claims no more than it can prove. */
 class FenceTest {
+  private static final Promotion.Word NO_WORD = new Promotion.Word(false, false);
+
   private final Region.Outside outside = new Region.Outside();
   private final Region old = Region.archived(1, outside, _ -> {});
 
@@ -50,13 +58,79 @@ class FenceTest {
     assertThatThrownBy(() -> old.rows("done")).hasMessageContaining("cannot reach its archive");
   }
 
+  /** No cut has the commits when the promotion begins. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClusterThatSeesItsFenceHandsOverAllThatItHasConfirmed(boolean restarts) {
+    var heir = Region.standby(2, outside);
+    old.store.setConditions(20, 1);
+    var acknowledged = new ArrayList<String>();
+    for (int i = 0; i < 100; i++) {
+      var key = "k" + i;
+      put(key, it -> acknowledged.addAll(it instanceof Outcome.Done ? List.of(key) : List.of()));
+      old.fleet.scheduler.runFor(50);
+      if (i == 40) {
+        Promotion.begin(old.archive, "standby", outside.clock.getAsLong(), NO_WORD);
+        old.store.setConditions(20, 0);
+      } else if (i == 50 && restarts) {
+        old.fleet.machines.keySet().forEach(old.fleet::kill);
+        old.fleet.machines.keySet().forEach(old.fleet::start);
+      }
+    }
+    old.fleet.scheduler.runFor(Promotion.WAIT.toMillis());
+
+    assertThat(heir.promoted().rows("done").keySet())
+        .containsAll(acknowledged)
+        .hasSizeGreaterThan(40);
+    assertThat(promote("standby", outside.clock.getAsLong()).losesNothing()).isTrue();
+  }
+
+  @Test
+  void aClusterThatMakesNoCutStopsTakingWritesUntilItDoes() {
+    old.store.setFull(true);
+    old.fleet.scheduler.runFor(CutLease.LENGTH.toMillis() + 5_000);
+    assertThat(old.fleet.<Outcome<Status>>await(then -> put("late", then)))
+        .isInstanceOf(Outcome.Unknown.class);
+    assertThat(old.rows("done")).isEmpty();
+
+    old.store.setFull(false);
+    old.fleet.scheduler.runFor(5_000);
+    old.finish("later");
+  }
+
+  @Test
+  void aPromotionThatIsKnownToLoseCommitsIsRefused() {
+    old.fleet.dropped =
+        (_, packet) -> packet.hasReplication() && packet.getGroup() == Groups.ofShard(0);
+    old.fleet.scheduler.runFor(40_000);
+    assertThatThrownBy(() -> Promotion.requireCurrent(old.archive, old.archive.latest()))
+        .hasMessageContaining("would lose those");
+
+    old.fleet.dropped = (_, _) -> false;
+    old.awaitCuts();
+    assertThatCode(() -> Promotion.requireCurrent(old.archive, old.archive.latest()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aClusterOfAReleaseWithNoLeaseIsNotCalledFenced() {
+    var last = old.archive.latest();
+    old.archive.append(
+        last.toBuilder().setNumber(last.getNumber() + 1).clearStoreIdentity().build());
+    var promotion =
+        Promotion.begin(
+            old.archive, "standby", outside.clock.getAsLong(), new Promotion.Word(false, true));
+
+    assertThat(promotion.doubt()).isEmpty();
+    assertThat(promotion.stopsTheOldCluster()).isFalse();
+    assertThat(old.archive.latest().getEnd()).isEqualTo(ArchiveCut.End.FENCED);
+  }
+
   @Test
   @KnownBug(number = 1047, failsWith = "the acknowledged commit")
   void aPromotionLosesNoAcknowledgedCommit() {
     old.store.setConditions(20, 1);
-    var put =
-        ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"done\",\"key\":\"k\",\"tuple\":{}}]}");
-    old.<Status>done(then -> old.clients().transact("t", put, then));
+    old.<Status>done(then -> put("k", then));
 
     assertThat(Region.standby(2, outside).promoted().rows("done"))
         .as("the acknowledged commit")
@@ -233,8 +307,13 @@ class FenceTest {
     assertThatThrownBy(() -> promote("standby", 0)).hasMessageContaining("was stopped");
   }
 
+  private void put(String key, Consumer<Outcome<Status>> then) {
+    var put = "{'put':[{'channel':'done','key':'%s','tuple':{}}]}".replace('\'', '"');
+    old.clients().transact(key, ByteString.copyFromUtf8(put.formatted(key)), then);
+  }
+
   private Promotion promote(String heir, long wallMillis) {
-    return Promotion.fence(old.archive, heir, wallMillis, new Promotion.Word(false, false));
+    return Promotion.fence(old.archive, heir, wallMillis, NO_WORD);
   }
 
   private Outcome<Boolean> setReadOnly(boolean readOnly) {

@@ -43,7 +43,10 @@ final class AppendNotes implements LeaderTask {
       return;
     }
     boolean binds = workflow.needsDeedsBound();
-    if (workflows.restores().marks(workflow) && channelsPutOn(append).findAny().isPresent()) {
+    // A transaction cannot pause. It ends as the cluster begins, while its trigger is still marked.
+    if (workflows.restores().marks(workflow)
+        && !workflow.start().getProgram().isEmpty()
+        && channelsPutOn(append).findAny().isPresent()) {
       waiting.add(
           sources -> {
             boolean feeds = channelsPutOn(append).anyMatch(sources::contains);
