@@ -39,6 +39,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.worker.Worker;
 import dev.fermata.triggers.ControllerHost;
 import dev.fermata.triggers.ListedRuns;
+import dev.fermata.triggers.RestoreMarks;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -170,8 +171,9 @@ public final class Lane implements Network.Receiver {
                 this::hasAllDeploys);
     this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);
     this.clientOfTriggers = serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers);
-    this.triggers = new Triggers(clientService, loop, clock, () -> router.view().getCluster());
-    var _ = new ControllerHost(router, clientOfTriggers, clock, loop);
+    var marks = new RestoreMarks(router);
+    this.triggers = new Triggers(clientService, loop, clock, marks);
+    var _ = new ControllerHost(router, clientOfTriggers, clock, marks, loop);
     this.admin = new Admin(jobs, positions, programLoader);
     this.inspector = new Inspector(router, loop, programLoader);
     this.migrator =

@@ -42,6 +42,7 @@ final class Controller {
   private final SetAsideRuns setAside;
   private final SkippedTuples skipped;
   private final Rivals rivals;
+  private final Supplier<Overview> overview;
   private @Nullable TriggerSpec spec;
 
   /** Null during a round. */
@@ -55,7 +56,7 @@ final class Controller {
   Controller(
       Namespace namespace,
       Definition definition,
-      Supplier<List<Rivals.Rival>> consumers,
+      Supplier<Overview> overview,
       String origin,
       AgreedClock clock,
       ClientService client,
@@ -69,7 +70,8 @@ final class Controller {
     this.watcher = new RunWatcher(namespace, definition.name(), client, loop, this::wake);
     this.setAside = new SetAsideRuns(definition.name(), session);
     this.skipped = new SkippedTuples(loop);
-    this.rivals = new Rivals(definition.name(), session, consumers);
+    this.overview = overview;
+    this.rivals = new Rivals(definition.name(), session, () -> overview.get().consumers());
     this.sleep = loop.after(0, this::beginRound);
   }
 
@@ -123,6 +125,7 @@ final class Controller {
             setAside,
             skipped,
             rivals,
+            overview.get(),
             conflicts,
             now.getAsLong(),
             origin,
@@ -135,7 +138,12 @@ final class Controller {
     new RunEndings(round, parsed instanceof StandingConsumer it ? it.attempts() : 1).collect();
     round.reportFailedMove();
     parsed.settleMissingRuns(round);
-    if (definition.deleted() && parsed instanceof StandingConsumer consumer) {
+    if (definition.deleted()
+        && state.runs.isEmpty()
+        && setAside.all().isEmpty()
+        && !round.isMarked()) {
+      round.erase();
+    } else if (definition.deleted() && parsed instanceof StandingConsumer consumer) {
       consumer.windDown(round);
     } else if (definition.paused()) {
       round.finish(timings.maxTriggerSleepMillis);

@@ -7,8 +7,6 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.tuple.Namespace;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,16 +18,19 @@ public final class ControllerHost {
   private final Router router;
   private final ClientService client;
   private final AgreedClock clock;
+  private final RestoreMarks marks;
   private final Loop loop;
   private final Session session;
 
   /** By stored name and revision. */
   private final Map<String, Controller> controllers = new LinkedHashMap<>();
 
-  private Map<Namespace, List<Rivals.Rival>> consumers = Map.of();
+  private Overview overview = Overview.of(List.of(), _ -> false);
   private boolean reading;
 
-  public ControllerHost(Router router, ClientService client, AgreedClock clock, Loop loop) {
+  public ControllerHost(
+      Router router, ClientService client, AgreedClock clock, RestoreMarks marks, Loop loop) {
+    this.marks = marks;
     this.router = router;
     this.client = client;
     this.clock = clock;
@@ -48,11 +49,14 @@ public final class ControllerHost {
       reading = true;
       Directory.findAll(
           session,
-          found -> {
-            reading = false;
-            consumers = consumersAmong(found);
-            follow(found);
-          });
+          found ->
+              marks.read(
+                  session,
+                  isMarked -> {
+                    reading = false;
+                    overview = Overview.of(found, isMarked);
+                    follow(found);
+                  }));
     }
   }
 
@@ -87,22 +91,11 @@ public final class ControllerHost {
                     new Controller(
                         it.namespace(),
                         it.definition(),
-                        () -> consumers.getOrDefault(it.namespace(), List.of()),
+                        () -> overview,
                         origin(),
                         clock,
                         client,
                         loop)));
-  }
-
-  private static Map<Namespace, List<Rivals.Rival>> consumersAmong(List<Directory.Entry> triggers) {
-    var consumers = new HashMap<Namespace, List<Rivals.Rival>>();
-    for (var it : triggers) {
-      var consumer = Rivals.Rival.of(it.definition());
-      if (consumer != null) {
-        consumers.computeIfAbsent(it.namespace(), _ -> new ArrayList<>()).add(consumer);
-      }
-    }
-    return consumers;
   }
 
   /** The backup that this cluster was restored from, or empty. */

@@ -18,7 +18,8 @@ import java.util.Optional;
  * @param eras a schedule's earlier timetables that still owed times then, oldest first
  * @param trustedIn the cluster in which it was defined, or last resumed after a restore. In one
  *     that is restored from a later backup, its runs pause before their deeds
- * @param deleted it is paused and hidden, and is kept only while a consumer still has runs
+ * @param deleted it is paused and hidden, and is kept only while a consumer still has runs, or it
+ *     has a restore's mark
  * @param hasMoved a consumer once looked at other tuples, and so may have runs for those
  */
 record Definition(
@@ -72,9 +73,9 @@ record Definition(
     return json.withUnlessEmpty("trustedIn", trustedIn).json();
   }
 
-  Definition asDeleted(String nextRevision) {
+  Definition asDeleted(String nextRevision, String nextTrustedIn) {
     return new Definition(
-        name, nextRevision, spec, true, sinceMillis, eras, trustedIn, true, hasMoved);
+        name, nextRevision, spec, true, sinceMillis, List.of(), nextTrustedIn, true, hasMoved);
   }
 
   Definition withRevision(String next) {

@@ -8,9 +8,11 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,34 @@ final class Directory {
   /** Definitions that race can pass the limit together. */
   private static final int MAX_FOUND = 2 * Triggers.MAX_TRIGGERS;
 
-  record Entry(Namespace namespace, Definition definition) {}
+  record Entry(Namespace namespace, Definition definition) {
+    /** The tuples that it takes, if any, with their owner named. */
+    @Nullable TupleSource source() {
+      return sourceOf(definition.spec(), namespace);
+    }
+  }
 
   private Directory() {}
+
+  private static @Nullable TupleSource sourceOf(Json spec, Namespace user) {
+    var fields = JsonObject.of(spec);
+    if (!fields.has("channel")) {
+      return null;
+    }
+    var source = TupleSource.parse(fields);
+    return new TupleSource(source.ownerFor(user), source.pattern(), source.everyKey());
+  }
+
+  static Stream<Definition> sharingTuplesWith(Json spec, Namespace user, List<Entry> all) {
+    var source = sourceOf(spec, user);
+    return all.stream()
+        .filter(
+            it -> {
+              var other = it.source();
+              return source != null && other != null && source.mayOverlap(other, user);
+            })
+        .map(Entry::definition);
+  }
 
   /** Lists the session's namespace, unless it is listed. */
   static void enter(Session session, Runnable then) {
@@ -50,16 +77,17 @@ final class Directory {
     if (old != null
         && !JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
       return old.deleted()
-          ? ("The deleted consumer '%s' still has runs, or tuples with deeds. Define it again under that name,"
-                  + " or let those runs end and take those tuples.")
-              .formatted(name)
+          ? ("The deleted %s '%s' still has runs, tuples with deeds, or a restore's mark. Define it again under that name,"
+                  + " or let those runs end, take those tuples, and resume it with the reason 'restored'.")
+              .formatted(JsonObject.of(old.spec()).text("kind"), name)
           : "'" + name + "' is another kind of trigger. Delete it first.";
     }
     return null;
   }
 
+  /** Namespaces are read from the last to the first, which {@link Rivals} relies on. */
   static void findAll(Session session, Consumer<List<Entry>> then) {
-    var namespaces = new ArrayDeque<>(List.of(Namespace.DEFAULT));
+    var namespaces = new ArrayList<>(List.of(Namespace.DEFAULT));
     session
         .in(Namespace.INTERNAL)
         .scan(
@@ -68,7 +96,10 @@ final class Directory {
             row ->
                 namespaces.add(
                     Namespace.named(JsonObject.of(Json.parse(row.getTuple())).text("namespace"))),
-            () -> findIn(namespaces, session, new ArrayList<>(), then));
+            () -> {
+              namespaces.sort(Comparator.comparing(Namespace::name).reversed());
+              findIn(new ArrayDeque<>(namespaces), session, new ArrayList<>(), then);
+            });
   }
 
   private static void findIn(

@@ -66,7 +66,7 @@ final class Expiry implements TriggerSpec {
 
   @Override
   public void plan(Round round) {
-    if (pass == null && round.skipped.holdsUpNextPass()) {
+    if (round.holdsMovesTo(moveTo) || (pass == null && round.skipped.holdsUpNextPass())) {
       round.finish(round.pollMillis());
       return;
     }

@@ -11,40 +11,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One consumer's view of the others in its namespace. Each knows only the deeds of its own runs, so
- * no copy of a tuple may have runs of two.
+ * One consumer's view of the others, in all namespaces. Each knows only the deeds of its own runs,
+ * so no copy of a tuple may have runs of two.
  *
  * <ol>
- *   <li>A tuple that several active consumers match belongs to the first by name.
+ *   <li>A tuple that several active consumers match belongs to the first by namespace and name.
  *   <li>A copy for which one has a run stays with that one, however the definitions change.
- *   <li>A change that puts one before others gives those new revisions, which ends their rounds.
+ *   <li>Before its first run, a consumer gives new revisions to those after it, which ends their
+ *       rounds.
  * </ol>
  */
 final class Rivals {
   /** A consumer, as the latest look at the definitions has shown it. */
-  record Rival(Definition definition, TupleSource source) {
-    static @Nullable Rival of(Definition definition) {
-      var spec = JsonObject.of(definition.spec());
-      return spec.textOrEmpty("kind").equals("consumer")
-          ? new Rival(definition, TupleSource.parse(spec))
+  record Rival(Namespace namespace, Definition definition, TupleSource source) {
+    static @Nullable Rival of(Directory.Entry entry) {
+      var source = entry.source();
+      return source != null
+              && JsonObject.of(entry.definition().spec()).textOrEmpty("kind").equals("consumer")
+          ? new Rival(entry.namespace(), entry.definition(), source)
           : null;
     }
 
-    boolean comesBefore(String name, TupleSource other, Namespace namespace) {
-      return !definition.paused()
-          && definition.name().compareTo(name) < 0
-          && source.mayOverlap(other, namespace);
+    String storedName() {
+      return namespace.stored(definition.name());
     }
   }
 
   /** The consumer that has made deeds for a tuple, and whether it will try that again. */
-  private record Holder(String name, Predicate<Row> looksAt) {}
+  private record Holder(String description, Predicate<Row> looksAt) {}
 
   /** What the others have, or are to get. */
   static final class Claimed {
@@ -61,7 +62,7 @@ final class Rivals {
     /** The consumer that has made deeds for this tuple and no longer looks at it, if any. */
     @Nullable String leftBy(Row row, String digest) {
       var holder = withDeeds.get(digest);
-      return holder == null || holder.looksAt().test(row) ? null : holder.name();
+      return holder == null || holder.looksAt().test(row) ? null : holder.description();
     }
   }
 
@@ -73,6 +74,9 @@ final class Rivals {
   /** By name, the revisions that have no run for this consumer's tuples, and can get none. */
   private final Map<String, String> harmless = new HashMap<>();
 
+  /** The later consumers that know of this one. */
+  private final Set<String> overtaken = new HashSet<>();
+
   Rivals(String name, Session session, Supplier<List<Rival>> all) {
     this.name = name;
     this.session = session;
@@ -81,25 +85,28 @@ final class Rivals {
 
   /** The source's tuples must be read after this, so that none of a finished run is seen. */
   void read(TupleSource source, Consumer<Claimed> then) {
-    var claimed = new Claimed();
     var unread = new ArrayDeque<Rival>();
     var names = new HashSet<String>();
     for (var rival : all.get()) {
       var other = rival.definition();
-      if (rival.comesBefore(name, source, session.namespace())) {
-        claimed.sources.add(rival.source());
-      }
-      if (!other.name().equals(name)
+      if (orderOf(rival) != 0
           && (other.hasMoved() || rival.source().mayOverlap(source, session.namespace()))) {
-        names.add(other.name());
-        if (!other.revision().equals(harmless.get(other.name()))) {
+        names.add(rival.storedName());
+        if (!other.revision().equals(harmless.get(rival.storedName()))) {
           unread.add(rival);
         }
       }
     }
     harmless.keySet().retainAll(names);
     setAside.keySet().retainAll(names);
-    readEach(unread, source, claimed, then);
+    overtaken.retainAll(names);
+    readEach(unread, source, new Claimed(), then);
+  }
+
+  /** It is negative for one that comes before this consumer. */
+  private int orderOf(Rival rival) {
+    int order = rival.namespace().name().compareTo(session.namespace().name());
+    return order != 0 ? order : rival.definition().name().compareTo(name);
   }
 
   private void readEach(
@@ -109,9 +116,54 @@ final class Rivals {
       then.accept(claimed);
       return;
     }
+
+    Runnable next =
+        () -> noteRuns(rival, source, claimed, () -> readEach(unread, source, claimed, then));
+    if (rival.definition().paused() || !rival.source().mayOverlap(source, session.namespace())) {
+      next.run();
+    } else if (orderOf(rival) > 0) {
+      overtake(rival, next);
+    } else {
+      Runnable giveWay =
+          () -> {
+            claimed.sources.add(rival.source());
+            next.run();
+          };
+      sessionOf(rival).ifGranted(rival.source(), giveWay, _ -> next.run());
+    }
+  }
+
+  /** Ends any round of a later consumer that began without knowing of this one. */
+  private void overtake(Rival rival, Runnable then) {
+    if (overtaken.contains(rival.storedName())) {
+      then.run();
+      return;
+    }
+
+    var old = rival.definition();
+    var body = new TransactionBody().take(Definition.ALL, old.match());
+    sessionOf(rival)
+        .transact(
+            body.put(Definition.ALL, old.withRevision(session.randomId()).tuple(), 1),
+            // If it has failed, another change has ended those rounds.
+            _ -> {
+              overtaken.add(rival.storedName());
+              then.run();
+            });
+  }
+
+  private Session sessionOf(Rival rival) {
+    return session.in(rival.namespace());
+  }
+
+  private void noteRuns(Rival rival, TupleSource source, Claimed claimed, Runnable then) {
     var namespace = session.namespace();
+    var description =
+        rival.namespace().equals(namespace)
+            ? "the consumer '" + rival.definition().name() + "'"
+            : "a consumer of another namespace";
     readRuns(
-        rival.definition().name(),
+        rival,
         runs -> {
           runs.removeIf(run -> !source.mayHave(run, rival.source(), namespace));
           for (var run : runs) {
@@ -120,37 +172,40 @@ final class Rivals {
               var own = rival.source();
               boolean covers = !rival.definition().deleted() && own.mayHave(run, own, namespace);
               claimed.withDeeds.put(
-                  run.digest(),
-                  new Holder(rival.definition().name(), row -> covers && own.has(row)));
+                  run.digest(), new Holder(description, row -> covers && own.has(row)));
             }
           }
           if (runs.isEmpty() && !rival.source().mayOverlap(source, namespace)) {
-            harmless.put(rival.definition().name(), rival.definition().revision());
-            setAside.remove(rival.definition().name());
+            harmless.put(rival.storedName(), rival.definition().revision());
+            setAside.remove(rival.storedName());
           }
-          readEach(unread, source, claimed, then);
+          then.run();
         });
   }
 
   /** It reads until the state and the runs set aside agree, since a run may move between them. */
-  private void readRuns(String rival, Consumer<List<Run>> then) {
-    var aside = setAside.computeIfAbsent(rival, _ -> new SetAsideRuns(rival, session));
-    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(rival))).build();
+  private void readRuns(Rival rival, Consumer<List<Run>> then) {
+    var local = rival.definition().name();
+    var aside =
+        setAside.computeIfAbsent(
+            rival.storedName(), _ -> new SetAsideRuns(local, sessionOf(rival)));
+    var query = Query.newBuilder().setPattern(Patterns.any(TriggerState.channelOf(local))).build();
     var states = new ArrayList<TriggerState>();
-    session.scan(
-        List.of(query),
-        1,
-        row -> !states.add(TriggerState.parse(row.getTuple())),
-        () -> {
-          if (states.isEmpty()) {
-            then.accept(new ArrayList<>());
-          } else if (aside.agreesWith(states.getFirst())) {
-            var runs = states.getFirst().runs;
-            runs.addAll(aside.all());
-            then.accept(runs);
-          } else {
-            aside.catchUpWith(states.getFirst(), () -> readRuns(rival, then));
-          }
-        });
+    sessionOf(rival)
+        .scan(
+            List.of(query),
+            1,
+            row -> !states.add(TriggerState.parse(row.getTuple())),
+            () -> {
+              if (states.isEmpty()) {
+                then.accept(new ArrayList<>());
+              } else if (aside.agreesWith(states.getFirst())) {
+                var runs = states.getFirst().runs;
+                runs.addAll(aside.all());
+                then.accept(runs);
+              } else {
+                aside.catchUpWith(states.getFirst(), () -> readRuns(rival, then));
+              }
+            });
   }
 }

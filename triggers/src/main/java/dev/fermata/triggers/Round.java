@@ -49,6 +49,7 @@ final class Round {
   /** How many rounds in a row have ended in a conflict before this one. */
   final int conflicts;
 
+  private final Overview overview;
   private final Session session;
   private final RunWatcher watcher;
   private final LongConsumer finished;
@@ -68,6 +69,7 @@ final class Round {
       SetAsideRuns setAside,
       SkippedTuples skipped,
       Rivals rivals,
+      Overview overview,
       int conflicts,
       long nowMillis,
       String origin,
@@ -79,6 +81,7 @@ final class Round {
     this.setAside = setAside;
     this.skipped = skipped;
     this.rivals = rivals;
+    this.overview = overview;
     this.conflicts = conflicts;
     this.origin = origin;
 
@@ -114,6 +117,26 @@ final class Round {
 
   void ifGranted(TupleSource source, Runnable plan, Runnable otherwise) {
     session.ifGranted(source, plan, _ -> otherwise.run());
+  }
+
+  boolean isMarked() {
+    return overview.isMarked().test(definition);
+  }
+
+  /**
+   * Whether moves to this channel must wait for an operator, which it then shows. The cluster that
+   * was backed up may have made them, and the trigger that reads them here would not pause.
+   */
+  boolean holdsMovesTo(@Nullable String channel) {
+    boolean holds =
+        channel != null && isMarked() && overview.unguarded().contains(namespace().stored(channel));
+    if (holds) {
+      report(
+          ("it moves nothing to '%s', since the cluster that was backed up may have, and a trigger acts on that."
+                  + " Take what that cluster has moved, and run 'fermata triggers --resume %s --reason restored'.")
+              .formatted(channel, name()));
+    }
+    return holds;
   }
 
   String randomId() {

@@ -95,13 +95,12 @@ record StandingConsumer(
     }
   }
 
-  /** Takes the place of {@link #plan} once it is deleted. What is left goes with its last run. */
+  /** Takes the place of {@link #plan} once it is deleted. */
   void windDown(Round round) {
     var due = nextDue(round);
     if (due.isPresent()) {
       retry(round, due.get());
-    } else if (round.state.runs.isEmpty() && round.setAside.all().isEmpty()) {
-      round.erase();
+
     } else {
       round.finish(round.pollMillis());
     }
@@ -136,7 +135,8 @@ record StandingConsumer(
   }
 
   private boolean cannotBeMoved(Round round, Run run) {
-    return run.failures() >= attempts && round.skipped.contains(run.digest());
+    return run.failures() >= attempts
+        && (round.skipped.contains(run.digest()) || round.holdsMovesTo(deadLetters));
   }
 
   /** The definition may have changed since a tuple failed. */
@@ -243,7 +243,7 @@ record StandingConsumer(
       if (leftBy != null && !hasReported) {
         hasReported = true;
         round.report(
-            "a tuple of key '%s' waits, since the consumer '%s' has made deeds for it. Define that one so that it matches the tuple, or take the tuple."
+            "a tuple of key '%s' waits, since %s has made deeds for it. Define that one so that it matches the tuple, or take the tuple."
                 .formatted(row.getKey(), leftBy));
       }
       while (wants(row, digest) && hasRoom()) {

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,29 +45,25 @@ public final class Triggers {
   private final ClientService client;
   private final Loop loop;
   private final AgreedClock clock;
-  private final Supplier<String> clusterId;
+  private final RestoreMarks marks;
   private final Namespace namespace;
 
   /** Those of the default namespace. */
-  public Triggers(ClientService client, Loop loop, AgreedClock clock, Supplier<String> clusterId) {
-    this(client, loop, clock, clusterId, Namespace.DEFAULT);
+  public Triggers(ClientService client, Loop loop, AgreedClock clock, RestoreMarks marks) {
+    this(client, loop, clock, marks, Namespace.DEFAULT);
   }
 
   private Triggers(
-      ClientService client,
-      Loop loop,
-      AgreedClock clock,
-      Supplier<String> clusterId,
-      Namespace namespace) {
+      ClientService client, Loop loop, AgreedClock clock, RestoreMarks marks, Namespace namespace) {
     this.client = client;
     this.loop = loop;
     this.clock = clock;
-    this.clusterId = clusterId;
+    this.marks = marks;
     this.namespace = namespace;
   }
 
   public Triggers in(Namespace other) {
-    return new Triggers(client, loop, clock, clusterId, other);
+    return new Triggers(client, loop, clock, marks, other);
   }
 
   /**
@@ -163,8 +158,20 @@ public final class Triggers {
           if (obstacle != null) {
             then.accept(new Outcome.Refused<>(Why.CONFLICT, obstacle));
           } else if (old == null) {
-            Directory.enter(
-                session, () -> now(session, now -> create(session, fence, spec, now, then)));
+            marks.read(
+                session,
+                isMarked -> {
+                  var trustedIn =
+                      Directory.sharingTuplesWith(spec, namespace, all)
+                          .filter(isMarked)
+                          .map(Definition::trustedIn)
+                          .findFirst()
+                          .orElse(marks.thisCluster());
+                  Directory.enter(
+                      session,
+                      () ->
+                          now(session, now -> create(session, fence, spec, now, trustedIn, then)));
+                });
           } else {
             replace(
                 session, fence, old, spec, old.paused() && !old.deleted(), old.trustedIn(), then);
@@ -173,11 +180,16 @@ public final class Triggers {
   }
 
   private void create(
-      Session session, TriggerFence fence, Json spec, long now, Consumer<Outcome<Json>> then) {
+      Session session,
+      TriggerFence fence,
+      Json spec,
+      long now,
+      String trustedIn,
+      Consumer<Outcome<Json>> then) {
     var name = fence.name();
     var next =
         new Definition(
-            name, session.randomId(), spec, false, now, List.of(), clusterId.get(), false, false);
+            name, session.randomId(), spec, false, now, List.of(), trustedIn, false, false);
     var body = fence.transaction();
     body.requireAbsent(Definition.ALL, new JsonObject().with("name", name));
     body.put(TriggerState.channelOf(name), new TriggerState().tuple(), 1);
@@ -213,7 +225,7 @@ public final class Triggers {
    * pause. One that an operator has paused stays paused.
    */
   public void resumeAfterRestore(String name, Stamp stamp, Consumer<Outcome<Json>> then) {
-    change(name, stamp, Definition::paused, _ -> clusterId.get(), then);
+    change(name, stamp, Definition::paused, _ -> marks.thisCluster(), then);
   }
 
   private void change(
@@ -227,9 +239,14 @@ public final class Triggers {
         fence,
         then,
         (session, old) -> {
-          if (old == null || old.deleted()) {
+          // A deleted one is kept for its mark, until that is taken.
+          if (old == null || (old.deleted() && old.trustedIn().equals(trustedIn.apply(old)))) {
             then.accept(
                 new Outcome.Refused<>(Why.NOT_FOUND, "There is no trigger '" + name + "'."));
+          } else if (old.deleted()) {
+            var next = old.asDeleted(session.randomId(), trustedIn.apply(old));
+            var body = fence.transaction().take(Definition.ALL, old.match());
+            commit(session, body.put(Definition.ALL, next.tuple(), 1), next, then);
           } else if (old.paused() == paused.test(old)
               && old.trustedIn().equals(trustedIn.apply(old))) {
             then.accept(new Outcome.Done<>(describe(old).json()));
@@ -241,8 +258,9 @@ public final class Triggers {
 
   /**
    * The workflows that it has decided to start go on. A home lets in only a run that its trigger
-   * still lists, so the trigger is paused until all have started. A consumer is only hidden while
-   * its tuples may have deeds. Answers with whether there was such a trigger.
+   * still lists, so the trigger is paused until all have started. It is only hidden while its
+   * tuples may have deeds, or it has a restore's mark. Answers with whether there was such a
+   * trigger.
    */
   public void delete(String name, Consumer<Outcome<Json>> then) {
     delete(name, Stamps.NONE, then);
@@ -294,6 +312,17 @@ public final class Triggers {
       Definition paused,
       long deadline,
       Consumer<Outcome<Json>> then) {
+    marks.read(
+        session, it -> deleteOnceStarted(session, fence, paused, it.test(paused), deadline, then));
+  }
+
+  private void deleteOnceStarted(
+      Session session,
+      TriggerFence fence,
+      Definition paused,
+      boolean isMarked,
+      long deadline,
+      Consumer<Outcome<Json>> then) {
     var channel = TriggerState.channelOf(paused.name());
     var body = fence.deletion().take(Definition.ALL, paused.match());
     Runnable delete = () -> commit(session, body, () -> then.accept(deleted(true)), then);
@@ -317,8 +346,11 @@ public final class Triggers {
           var state = TriggerState.parse(row.getTuple());
           state.runs.stream().filter(Run::isOpen).forEach(open::add);
           // A trigger that is paused gains no run.
-          if (state.mayHaveTuplesWithDeeds()) {
-            body.put(Definition.ALL, paused.asDeleted(session.randomId()).tuple(), 1);
+          if (isMarked || state.mayHaveTuplesWithDeeds()) {
+            body.put(
+                Definition.ALL,
+                paused.asDeleted(session.randomId(), paused.trustedIn()).tuple(),
+                1);
           } else {
             body.take(channel, new JsonObject());
           }
@@ -451,36 +483,9 @@ public final class Triggers {
                 () -> since.accept(now)));
   }
 
-  /** Also gives new revisions to the {@link Rivals} that the trigger comes before. */
   private static void commit(
       Session session, TransactionBody body, Definition next, Consumer<Outcome<Json>> then) {
-    Runnable write =
-        () ->
-            commit(
-                session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
-    var consumer = Rivals.Rival.of(next);
-    if (consumer == null) {
-      write.run();
-      return;
-    }
-    session.scan(
-        List.of(Definition.queryAll()),
-        MAX_TRIGGERS,
-        row -> {
-          Definition.parse(row.getTuple())
-              .map(Rivals.Rival::of)
-              .filter(
-                  it ->
-                      consumer.comesBefore(
-                          it.definition().name(), it.source(), session.namespace()))
-              .map(Rivals.Rival::definition)
-              .ifPresent(
-                  it ->
-                      body.take(Definition.ALL, it.match())
-                          .put(Definition.ALL, it.withRevision(session.randomId()).tuple(), 1));
-          return true;
-        },
-        write);
+    commit(session, body, () -> then.accept(new Outcome.Done<>(describe(next).json())), then);
   }
 
   private static void commit(

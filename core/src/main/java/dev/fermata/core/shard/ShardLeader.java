@@ -202,6 +202,7 @@ final class ShardLeader implements Server {
     return Census.newBuilder()
         .setQuietSince(gate.quietSince(home.committing(), services))
         .setCommitting(home.committing())
+        .setRestores(shard.home.restores().since())
         .setActive(home.active())
         .setRunning(home.running())
         .setPaused(home.paused())

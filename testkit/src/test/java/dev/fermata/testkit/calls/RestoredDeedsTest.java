@@ -6,10 +6,13 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Json;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -328,6 +331,102 @@ class RestoredDeedsTest {
     bank.cluster.pass(ofSeconds(5));
 
     assertThat(bank.keys()).hasSize(1).isEqualTo(old.keys());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "another"})
+  void aConsumerThatTakesADeletedOnesPlaceHasItsMark(String name) {
+    var spec = "{'kind': 'consumer', 'type': 'wire', 'channel': 'jobs'}";
+    bank.define("c", spec);
+    bank.setPaused("c", true);
+    bank.put("backlog", "jobs", "{'id': 'o1'}", 1);
+    restoreAfter(ofMinutes(1));
+    delete("c");
+    bank.define(name, spec);
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(pausedAsRestored()).hasSize(1);
+  }
+
+  @Test
+  void aDeletedTriggerIsGoneOnceItsMarkIsTaken() {
+    var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
+    bank.define(
+        "s", "{'kind': 'schedule', 'type': 'wire', 'cron': '0 0 1 6 *', 'input': {'id': 'o1'}}");
+    restoreAfter(ofMinutes(1));
+    delete("s");
+    assertThatThrownBy(() -> bank.define("s", expiry)).hasMessageContaining("a restore's mark");
+
+    bank.resumeAfterRestore("s");
+    bank.cluster.pass(ofSeconds(5));
+    bank.define("s", expiry);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'kind': 'expiry', 'field': 'until', 'moveTo': 'jobs'",
+        "'kind': 'consumer', 'type': 'pay', 'attempts': 1, 'deadLetters': 'jobs'"
+      })
+  void aMarkedTriggerMovesNothingToOneThatIsResumed(String mover) {
+    bank.define("c", "{'kind': 'consumer', 'type': 'wire', 'channel': 'jobs'}");
+    bank.define("mover", "{'channel': 'offers', " + mover + "}");
+    bank.setPaused("mover", true);
+    bank.put("offer", "offers", "{'id': 'o1', 'how': [], 'until': '1900-01-01T00:00:00Z'}", 1);
+    restoreAfter(ofMinutes(1));
+    bank.resumeAfterRestore("c");
+    bank.setPaused("mover", false);
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(bank.cluster.arrivals).isEmpty();
+
+    bank.resumeAfterRestore("mover");
+    bank.cluster.pass(ofSeconds(10));
+    assertThat(bank.cluster.arrivals).as("a deed and a question").hasSize(2);
+  }
+
+  @Test
+  void aVoteThatMayHaveBeenConfirmedOutlastsThePause() {
+    bank.respond(503);
+    bank.start("w", "debit", "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+    restoreAfter(ofSeconds(1));
+    assertThat(pausedAsRestored()).containsExactly("w");
+    assertThat(bank.cluster.arrivals).as("the vote, sent again").hasSize(1);
+
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.cluster.arrivals).hasSize(2);
+    assertThat(bank.cluster.arrivals.getLast().post().operation()).isEqualTo("capture");
+  }
+
+  @Test
+  void aTransactionThatTheBackupHasAsRunningEndsThoughItFeedsATrigger() {
+    bank.define("c", "{'kind': 'consumer', 'type': 'wire', 'channel': 'jobs'}");
+    bank.setPaused("c", true);
+    var old = bank.cluster;
+    var put =
+        "{'take': [{'channel': 'forms', 'key': ''}], 'put': [{'channel': 'jobs', 'key': '', 'tuple': {}}]}";
+    var body = ByteString.copyFromUtf8(put.replace('\'', '"'));
+    bank.put("forms", "forms", "{}", 100);
+    for (int i = 0; i < 100; i++) {
+      var id = "t" + i;
+      old.scheduler.afterMicros(
+          200L * i, () -> old.lane().clientService().transact(id, body, _ -> {}));
+    }
+    restoreAfter(ofMinutes(1));
+
+    for (int i = 0; i < 100; i++) {
+      var id = "t" + i;
+      Status repeat =
+          bank.cluster.done(then -> bank.cluster.lane().clientService().transact(id, body, then));
+      assertThat(repeat.getEnding().getCommitted()).isTrue();
+    }
+  }
+
+  private void delete(String trigger) {
+    bank.cluster.<Json>done(then -> bank.cluster.lane().triggers().delete(trigger, then));
+    bank.cluster.pass(ofSeconds(5));
   }
 
   private void restoreAfter(Duration time) {

@@ -208,6 +208,26 @@ class GrantRacesTest {
   }
 
   @Test
+  void consumersOfTwoNamespacesDoNotBothActOnATuple() {
+    deploy();
+    change(false);
+    var second = new Grant(BINS, Namespace.DEFAULT, List.of(Right.values()));
+    region.<Grant>done(then -> region.admin().grant(second, false, Stamps.NONE, then));
+    var spec = Json.parse(json("{'kind': 'consumer', 'type': 'errand', %s}"));
+    region.<Json>done(then -> triggers().define("c", spec, then));
+    region.<Json>done(then -> triggers().in(Namespace.DEFAULT).define("c", spec, then));
+    var slow = json("{'put': [{%s, 'key': 'a', 'tuple': {'seconds': 5}}]}");
+    transact("n1", "first", slow);
+    fleet.scheduler.runFor(20_000);
+    region.<Grant>done(then -> region.admin().grant(second, true, Stamps.NONE, then));
+    transact("n1", "second", slow);
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(outside.posts.stream().filter(it -> it.once()).map(it -> it.baseUrl()))
+        .containsExactly("http://bank", "http://own");
+  }
+
+  @Test
   void namespacesAndGrantsOutliveASplitAndAPromotion() {
     deploy();
     change(false);

@@ -8,6 +8,7 @@ import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.OldFailures;
+import dev.fermata.core.home.state.Restores;
 import dev.fermata.core.home.state.Retention;
 import dev.fermata.core.home.state.UndeliveredCalls;
 import dev.fermata.core.home.state.Withholding;
@@ -215,6 +216,10 @@ public final class Home {
     attempts.forgetAll();
   }
 
+  public Restores restores() {
+    return workflows.restores();
+  }
+
   /** Applies the last piece of a restore. */
   public void restored(Piece last) {
     workflows.restores().add(last);
@@ -350,7 +355,7 @@ public final class Home {
     workflow.pauseIfWithheld(time);
     noteWait(workflow, waitedFor, revision);
     if (!wasPaused && workflow.isPaused()) {
-      workflow.calls().releaseVotes(time);
+      workflow.calls().releaseVotes(Withholding.mayBeConfirmed(workflow, restores()), time);
       listener.paused(workflow);
     } else if (wasPaused && !workflow.isPaused() && !workflow.hasEnded()) {
       listener.resumed(workflow);

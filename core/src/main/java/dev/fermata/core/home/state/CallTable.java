@@ -451,9 +451,10 @@ public final class CallTable {
   }
 
   /** Releases what was prepared for a commit, so that nothing stays locked during a pause. */
-  public void releaseVotes(long time) {
+  public void releaseVotes(List<Intent> kept, long time) {
     Stream.concat(open.stream(), answers.all().stream())
         .filter(entry -> entry.prepare != null && entry.prepare.getAtCommit())
+        .filter(entry -> kept.stream().noneMatch(it -> it.getCall().equals(entry.call)))
         .toList()
         .forEach(entry -> cancel(entry.call, time));
   }

@@ -53,9 +53,9 @@ final class Participants {
     }
   }
 
-  /** The prepares to which their services have said yes, and that have no ending yet. */
+  /** The prepares that have no ending yet: those with a yes, and those with no answer. */
   List<Intent> standing() {
-    return unended.stream().filter(Participants::isYes).map(it -> it.delivery().intent()).toList();
+    return unended.stream().map(it -> it.delivery().intent()).toList();
   }
 
   /** The service for whose vote the workflow waits in line, or null. */

@@ -113,6 +113,10 @@ public final class Restores {
         : run.getDueWallMillis() <= latest;
   }
 
+  public Promotions since() {
+    return since;
+  }
+
   boolean knowsClusters() {
     return since.getClustersCount() > 0;
   }

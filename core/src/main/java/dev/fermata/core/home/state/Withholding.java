@@ -136,15 +136,17 @@ public final class Withholding {
         return beforeDeedOfBackup(intent, workflow);
       }
     }
-    // A restore by an earlier release has logged such aborts with no pause.
-    if (append.hasEnding() && !append.getEnding().getCommitted() && restores.knowsClusters()) {
-      for (var prepare : workflow.calls().participants.standing()) {
-        if (mark.covers(prepare) && Prepares.leavesATrace(prepare)) {
-          return fromBackup(
-              "may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that."
-                  .formatted(nameOf(prepare)),
-              workflow);
-        }
+    for (var prepare : mayBeConfirmed(workflow, restores)) {
+      if (append.hasEnding() && !append.getEnding().getCommitted()) {
+        return fromBackup(
+            "may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that."
+                .formatted(nameOf(prepare)),
+            workflow);
+      } else if (append.getProgress().getCancelsList().contains(prepare.getCall())) {
+        return fromBackup(
+            "may have committed it, and confirmed %s. Here it no longer wants that. Resume it to release that, or cancel it."
+                .formatted(nameOf(prepare)),
+            workflow);
       }
     }
     return append.getFeedsTrigger()
@@ -153,6 +155,18 @@ public final class Withholding {
                 + " put that again, or cancel it.",
             workflow)
         : null;
+  }
+
+  /** The prepares that the cluster which was backed up may have confirmed. */
+  public static List<Intent> mayBeConfirmed(WorkflowState workflow, Restores restores) {
+    // A restore by an earlier release has logged their releases with no pause.
+    if (!restores.knowsClusters()) {
+      return List.of();
+    }
+    return workflow.calls().participants.standing().stream()
+        .filter(restores.markOf(workflow)::covers)
+        .filter(Prepares::leavesATrace)
+        .toList();
   }
 
   /** Those that an append makes or promises. */
