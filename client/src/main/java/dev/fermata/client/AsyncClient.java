@@ -174,31 +174,46 @@ public final class AsyncClient {
 
   /** Makes one atomic change, and completes with its final status. See {@link Client#transact}. */
   public CompletableFuture<Status> transact(String id, Transaction transaction) {
-    var mayMiss = transaction.takesThatMayMiss();
+    var check = transaction.missCheck(id);
     return Futures.flatMap(
         send(id, transaction),
         status ->
-            mayMiss.isEmpty() || !"no-match".equals(status.reason())
+            check == null || !"no-match".equals(status.reason())
                 ? CompletableFuture.completedFuture(status)
-                : confirmed(status, new MissCheck(id, mayMiss)));
+                : confirmed(status, check));
   }
 
   private CompletableFuture<Status> confirmed(Status noMatch, MissCheck check) {
-    var snapshot = later.read(check.queries(), noMatch.position());
+    var search =
+        Futures.flatMap(
+            later.read(check.queries(), noMatch.position()),
+            found -> unlessAnotherIsShort(check.missIn(found), check, noMatch));
     CompletableFuture<Status> checked =
-        snapshot.handle(
-            (found, failure) -> {
+        search.handle(
+            (miss, failure) -> {
               if (failure != null) {
                 var cause = Futures.causeOf(failure);
                 throw cause instanceof RefusedException refused
                     ? check.impossible(refused)
                     : new CompletionException(cause);
               }
-              check.confirm(found);
+              if (miss.isPresent()) {
+                throw miss.get();
+              }
               return noMatch;
             });
-    Futures.whenDone(checked, () -> snapshot.cancel(true));
+    Futures.whenDone(checked, () -> search.cancel(true));
     return checked;
+  }
+
+  private CompletableFuture<Optional<IllegalArgumentException>> unlessAnotherIsShort(
+      Optional<IllegalArgumentException> miss, MissCheck check, Status noMatch) {
+    var others = check.queriesOfOthers();
+    return miss.isEmpty() || others.isEmpty()
+        ? CompletableFuture.completedFuture(miss)
+        : Futures.map(
+            later.read(others, noMatch.position()),
+            found -> miss.filter(any -> !check.isAnotherShortIn(found)));
   }
 
   private CompletableFuture<Status> send(String id, Transaction transaction) {

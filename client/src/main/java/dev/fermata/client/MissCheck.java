@@ -1,10 +1,13 @@
 package dev.fermata.client;
 
 import dev.fermata.client.json.EqualRecords;
+import dev.fermata.client.json.JsonValues;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Checks a transaction's {@code no-match}. A node runs none of the client's constructors, so it
@@ -12,8 +15,21 @@ import java.util.Map;
  * those that were there at the transaction's position.
  */
 final class MissCheck {
-  /** A take of a record that {@link EqualRecords#mayBeStoredOtherwise}. */
   record Take(Query channel, Record record, long count) {}
+
+  /**
+   * @param exact whether the tuple may have no fields beyond the query's
+   */
+  record PlainTake(Query query, boolean exact, long count) {
+    boolean isShortIn(List<Snapshot.Row> rows) {
+      int fields = JsonValues.toJson(query.match()).size();
+      return rows.stream()
+              .filter(row -> !exact || row.tuple().size() == fields)
+              .mapToLong(Snapshot.Row::count)
+              .sum()
+          < count;
+    }
+  }
 
   private record Search(Query query, Class<? extends Record> type) {}
 
@@ -25,7 +41,10 @@ final class MissCheck {
 
   private final String transaction;
 
-  MissCheck(String transaction, List<Take> takes) {
+  private final List<PlainTake> others;
+
+  MissCheck(String transaction, List<Take> takes, List<PlainTake> others) {
+    this.others = List.copyOf(others);
     this.transaction = transaction;
     for (var take : takes) {
       var query = take.channel.matching(EqualRecords.fieldsOfAllEqualTo(take.record));
@@ -42,14 +61,32 @@ final class MissCheck {
     return searches.keySet().stream().map(Search::query).toList();
   }
 
-  /** Throws if a take had enough equal tuples, of which a node misses some. */
-  void confirm(Snapshot snapshot) {
-    var results = snapshot.results().iterator();
-    searches.forEach((search, takes) -> confirm(results.next(), search.type, takes));
+  List<Query> queriesOfOthers() {
+    return others.stream().map(PlainTake::query).toList();
   }
 
-  private void confirm(
-      List<Snapshot.Row> rows, Class<? extends Record> type, Map<String, Take> takes) {
+  boolean isAnotherShortIn(Snapshot ofOthers) {
+    var results = ofOthers.results().iterator();
+    return others.stream().anyMatch(take -> take.isShortIn(results.next()));
+  }
+
+  /** What to throw, if each take of a record had enough equal tuples, and a node misses some. */
+  Optional<IllegalArgumentException> missIn(Snapshot snapshot) {
+    var results = snapshot.results().iterator();
+    var misses = new ArrayList<IllegalArgumentException>();
+    for (var search : searches.entrySet()) {
+      if (!hasEnough(results.next(), search.getKey().type, search.getValue(), misses)) {
+        return Optional.empty();
+      }
+    }
+    return misses.stream().findFirst();
+  }
+
+  private boolean hasEnough(
+      List<Snapshot.Row> rows,
+      Class<? extends Record> type,
+      Map<String, Take> takes,
+      List<IllegalArgumentException> misses) {
     var equal = new HashMap<String, Long>();
     var examples = new HashMap<String, Snapshot.Row>();
     for (var row : rows) {
@@ -65,19 +102,22 @@ final class MissCheck {
     takes.forEach(
         (text, take) -> {
           var example = examples.get(text);
-          if (example != null && equal.getOrDefault(text, 0L) >= take.count) {
-            throw new IllegalArgumentException(
-                """
+          if (example != null) {
+            misses.add(
+                new IllegalArgumentException(
+                    """
                 The transaction %s found no match, and changed nothing. But %s held %.200s, which \
                 is read as an equal %s. A node cannot run that record's constructor. %s"""
-                    .formatted(
-                        transaction,
-                        take.channel.channel(),
-                        example.tuple(),
-                        type.getSimpleName(),
-                        ADVICE));
+                        .formatted(
+                            transaction,
+                            take.channel.channel(),
+                            example.tuple(),
+                            type.getSimpleName(),
+                            ADVICE)));
           }
         });
+    return takes.entrySet().stream()
+        .allMatch(take -> equal.getOrDefault(take.getKey(), 0L) >= take.getValue().count);
   }
 
   /** For a snapshot that is no longer kept, or that this client may not read. */

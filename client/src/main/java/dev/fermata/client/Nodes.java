@@ -3,6 +3,8 @@ package dev.fermata.client;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.fermata.client.json.JsonValues;
 import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
@@ -239,7 +241,7 @@ final class Nodes implements AutoCloseable {
       } else if (status == 412) {
         // A later request has overtaken this one, of which an earlier try may have taken effect.
         answer.completeExceptionally(new UnknownOutcomeException(detail(response)));
-      } else if (status / 100 == 4 && status != 429) {
+      } else if (status / 100 == 4 && status != 429 && status != 408) {
         answer.completeExceptionally(
             inDoubt && !rulesOutEarlierTries(response)
                 ? new UnknownOutcomeException(
@@ -252,10 +254,16 @@ final class Nodes implements AutoCloseable {
       }
     }
 
-    /** A token or a grant may have lapsed since an earlier try, and so may the record of it. */
+    /**
+     * A token or a grant may have lapsed since an earlier try, and so may the record of it. A
+     * proxy's refusal, which has no detail, says nothing of it.
+     */
     private boolean rulesOutEarlierTries(HttpResponse<byte[]> refusal) {
       boolean isUnjudged =
-          refusal.statusCode() == 401 || refusal.statusCode() == 403 || says(refusal, "forgotten");
+          refusal.statusCode() == 401
+              || refusal.statusCode() == 403
+              || says(refusal, "forgotten")
+              || !fieldOf(refusal, "detail").isTextual();
       return !isChange && !(mayHaveWritten && isUnjudged);
     }
 
@@ -302,10 +310,14 @@ final class Nodes implements AutoCloseable {
   }
 
   private static boolean says(HttpResponse<byte[]> response, String flag) {
+    return fieldOf(response, flag).asBoolean();
+  }
+
+  private static JsonNode fieldOf(HttpResponse<byte[]> response, String name) {
     try {
-      return JsonValues.parse(response.body()).path(flag).asBoolean();
+      return JsonValues.parse(response.body()).path(name);
     } catch (IllegalArgumentException notJson) {
-      return false;
+      return MissingNode.getInstance();
     }
   }
 

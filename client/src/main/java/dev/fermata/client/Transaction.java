@@ -22,7 +22,10 @@ public final class Transaction {
   /** The indexes of the takes that each outline describes. */
   private final Map<JsonNode, List<Integer>> takesByOutline = new LinkedHashMap<>();
 
-  private final List<MissCheck.Take> takesThatMayMiss = new ArrayList<>();
+  /** The takes of records that a node finds in any spelling. */
+  private final List<MissCheck.Take> typedTakes = new ArrayList<>();
+
+  private final List<MissCheck.PlainTake> plainTakes = new ArrayList<>();
 
   /** A transaction that does nothing yet. */
   public Transaction() {}
@@ -40,6 +43,13 @@ public final class Transaction {
   /** The same from a channel that another namespace has granted. Null is the client's own. */
   public Transaction take(
       @Nullable String namespace, String channel, String key, Object match, long count) {
+    plainTakes.add(
+        new MissCheck.PlainTake(new Query(channel, key, match).in(namespace), false, count));
+    return addTake(namespace, channel, key, match, count);
+  }
+
+  private Transaction addTake(
+      @Nullable String namespace, String channel, String key, Object match, long count) {
     takes.add(
         in(namespace, Map.of("channel", channel, "key", key, "match", match, "count", count)));
     return this;
@@ -56,15 +66,14 @@ public final class Transaction {
     var stored = Spellings.storedFormOf(channel, tuple);
     boolean isUnit = tuple.getClass().getRecordComponents().length == 0;
     if (stored == null && !isUnit) {
-      if (EqualRecords.mayBeStoredOtherwise(tuple)) {
-        takesThatMayMiss.add(new MissCheck.Take(Query.of(channel), tuple, count));
-      }
+      typedTakes.add(new MissCheck.Take(Query.of(channel), tuple, count));
       OutlineWriter.typesFor(tuple)
           .map(types -> takesByOutline.computeIfAbsent(types, any -> new ArrayList<>()))
           .ifPresent(described -> described.add(takes.size()));
-      return take(channel.namespace().orElse(null), channel.name(), channel.key(), tuple, count);
+      return addTake(channel.namespace().orElse(null), channel.name(), channel.key(), tuple, count);
     }
     Object exactly = stored == null ? tuple : stored;
+    plainTakes.add(new MissCheck.PlainTake(Query.of(channel).matching(exactly), true, count));
     takes.add(
         in(
             channel.namespace().orElse(null),
@@ -119,8 +128,11 @@ public final class Transaction {
     return Map.of("take", takes, "put", puts);
   }
 
-  List<MissCheck.Take> takesThatMayMiss() {
-    return List.copyOf(takesThatMayMiss);
+  /** Null if a node misses no tuple that it wants. */
+  @Nullable MissCheck missCheck(String id) {
+    boolean mayMiss =
+        typedTakes.stream().anyMatch(it -> EqualRecords.mayBeStoredOtherwise(it.record()));
+    return mayMiss ? new MissCheck(id, typedTakes, plainTakes) : null;
   }
 
   boolean hasOutlines() {

@@ -53,20 +53,20 @@ class TrueOutcomesTest {
 
   @Test
   void aMessageThatWasRecordedIsSentThoughItsWorkflowHasEnded() {
-    answerWith("{\"recorded\": true}", 503, 410, 410);
+    answerWith("{\"detail\": \"It has ended.\", \"recorded\": true}", 503, 410, 410);
     client.send("a", APPROVE, "m", YES);
     assertThatThrownBy(() -> client.ask("a", APPROVE, "m", YES))
         .isInstanceOfSatisfying(
             RefusedException.class, it -> assertThat(it.isOfARecordedMessage()).isTrue());
 
-    answerWith("{}", 503, 410);
+    answerWith("{\"detail\": \"It has ended.\"}", 503, 410);
     assertThatThrownBy(() -> client.send("a", APPROVE, "late", YES))
         .isInstanceOf(RefusedException.class);
   }
 
   @Test
   void aRefusalThatSaysNothingOfAnEarlierTryLeavesTheOutcomeUnknown() {
-    answerWith("{\"forgotten\": true}", 503, 410);
+    answerWith("{\"detail\": \"It has ended.\", \"forgotten\": true}", 503, 410);
     assertThatThrownBy(() -> client.send("a", APPROVE, "m", YES))
         .isInstanceOf(UnknownOutcomeException.class);
 
@@ -74,10 +74,24 @@ class TrueOutcomesTest {
     assertThatThrownBy(() -> client.run("a", "buy", YES, Integer.class))
         .isInstanceOf(UnknownOutcomeException.class);
 
-    answerWith("{}", 503, 401, 401);
+    answerWith("{\"detail\": \"No such token.\"}", 503, 401, 401);
     assertThatThrownBy(() -> client.start("a", "buy", YES))
         .isInstanceOf(UnknownOutcomeException.class);
     assertThatThrownBy(() -> client.start("a", "buy", YES)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void soDoesThatOfAProxy() {
+    answerWith("no route", 502, 404, 404);
+    assertThatThrownBy(() -> client.start("a", "buy", YES))
+        .isInstanceOf(UnknownOutcomeException.class);
+    assertThatThrownBy(() -> client.start("a", "buy", YES)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void aRequestThatCameTooSlowlyIsSentAgain() {
+    answerWith("{\"id\": \"a\", \"state\": \"running\"}", 502, 408, 202);
+    assertThat(client.start("a", "buy", YES).running()).isTrue();
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.fermata.api.Omittable;
 import dev.fermata.client.Client;
 import dev.fermata.client.Query;
 import dev.fermata.client.Transaction;
-import dev.fermata.verification.known.KnownBug;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -186,7 +185,6 @@ class TypedTakesIT {
   }
 
   @Test
-  @KnownBug(number = 1126, failsWith = "IllegalArgumentException")
   void oneThatItsConstructorChangesIsNotBlamedForTheMissOfAnother() {
     var guests = filled("typed-blamed", Guest.class, "{'table': 1, 'mail': 'Ann@x.org'}");
     var both =

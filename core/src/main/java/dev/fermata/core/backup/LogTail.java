@@ -114,7 +114,17 @@ final class LogTail {
       case PAUSE -> command.getPause().getWorkflow();
       case RESUME -> command.getResume();
       case MIGRATE -> command.getMigrate().getWorkflow();
-      case START, CANCEL, CHILDREN_STARTED, DECIDE, FORGET, PURGE, UNPIN, FENCE, KIND_NOT_SET -> "";
+      case START,
+          CANCEL,
+          CHILDREN_STARTED,
+          DECIDE,
+          FORGET,
+          PURGE,
+          PIN,
+          UNPIN,
+          FENCE,
+          KIND_NOT_SET ->
+          "";
     };
   }
 

@@ -14,6 +14,7 @@ import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.program.LocalDeploys;
+import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -561,7 +562,7 @@ public final class ClientService {
                   + id
                   + "' has no such call. A resend, or a discard without --pending, needs one that has failed.");
       case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> {
-        if (response.getStartsChildren() && party == Party.CLIENTS) {
+        if (response.getStartsChildren() && party == Party.CLIENTS && canChildrenStart()) {
           awaitChildren(clientRequest, id, _ -> found.accept(response.getStatus()));
         } else {
           found.accept(response.getStatus());
@@ -570,11 +571,17 @@ public final class ClientService {
     }
   }
 
-  /** A client that hears of a commit may turn to its children at once, so they must be there. */
+  /** If not, a request about a child still waits for it, and a list names the silent shards. */
+  private boolean canChildrenStart() {
+    return !router.view().getWriteMode().getReadOnly()
+        && Outages.shardGroups(router).findAny().isEmpty();
+  }
+
+  /** A client that hears of a commit may list its children at once, so they must be there. */
   private void awaitChildren(
       ClientRequest<Status> clientRequest, String id, Consumer<Status> found) {
     clientRequest.releaseBody();
-    var poll = await(id, clientRequest.timeoutMillis());
+    var poll = await(id, timings.adminRoundMillis);
     poll.getAwaitBuilder().setUntilChildrenStart(true);
     clientRequest.ask(poll, response -> onStatus(clientRequest, id, response, found));
   }

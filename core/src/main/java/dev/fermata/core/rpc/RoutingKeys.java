@@ -19,7 +19,7 @@ public final class RoutingKeys {
     return workflow == null ? null : Namespace.localName(workflow);
   }
 
-  private static @Nullable String workflowOf(Request request) {
+  public static @Nullable String workflowOf(Request request) {
     return switch (request.getKindCase()) {
       case HOME -> of(request.getHome());
       case INSPECT ->
@@ -36,6 +36,7 @@ public final class RoutingKeys {
     return switch (request.getKindCase()) {
       case START -> request.getStart().getWorkflow();
       case CHILD -> request.getChild().getWorkflow();
+      case PIN -> request.getPin().getWorkflow();
       case CHILDREN_OF -> request.getChildrenOf();
       case LOOK_UP -> request.getLookUp().getWorkflow();
       case APPEND -> request.getAppend().getWorkflow();

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
@@ -29,6 +30,11 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       order(returned.ending(), returned.deltas());
       return;
     }
+    var children = returned.ending().getCommitActions().getWorkflowsList();
+    if (run.childPins == null || !run.childPins.covers(children)) {
+      pin(children);
+      return;
+    }
     int bytes = returned.ending().getCommitActions().getSerializedSize();
     if (run.permit.isTooSmallFor(bytes)) {
       queueAsLarge(bytes);
@@ -40,6 +46,17 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
           var latest = new LatestDeploy(worker, returned.ending());
           latest.load(() -> loaded.accept(latest));
         });
+  }
+
+  /** It keeps no turn meanwhile, since a child's home may be down. */
+  private void pin(List<Start> children) {
+    run.conflictRetry.leave();
+    run.permit.release();
+    var pins = new ChildPins(worker.router, run.id, children);
+    run.childPins = pins;
+    run.cancelRequest = pins::cancel;
+    Consumer<Boolean> pinned = run.then(_ -> {});
+    pins.pin(() -> pinned.accept(true));
   }
 
   /**

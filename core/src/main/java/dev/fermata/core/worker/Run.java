@@ -109,6 +109,8 @@ final class Run {
   /** Cancels the last snapshot read or load, which would keep the run on the heap. */
   Runnable cancelRequest = () -> {};
 
+  @Nullable ChildPins childPins;
+
   Run(String id, Worker worker) {
     this.id = id;
     this.worker = worker;

@@ -163,7 +163,8 @@ public final class Worker {
     return active.hasWaiting()
         && active.mayGiveWay(run)
         && !run.isContending()
-        && run.checker.needsLeaderlessShard();
+        && (run.checker.needsLeaderlessShard()
+            || (run.childPins != null && run.childPins.needsLeaderlessShard()));
   }
 
   /**

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +50,6 @@ class EarlyNewsOfAChildTest {
   }
 
   @Test
-  @KnownBug(number = 869, failsWith = "There is no workflow")
   void aServiceFindsTheChildThatAnAfterCommitCallNames() {
     fleet.services =
         _ ->
@@ -60,6 +62,49 @@ class EarlyNewsOfAChildTest {
     startParents();
 
     assertAllChildrenAreFound();
+  }
+
+  @Test
+  void soDoesWhoeverReadsItsIdInATuple() {
+    startParents();
+    fleet.scheduler.runFor(200);
+
+    Outcome<Snapshots.Reading> read =
+        fleet.await(
+            then -> clients.read(List.of(Patterns.everyKeyOf("children")), 100, null, then));
+    Pattern.compile("child-[0-9a-z]+")
+        .matcher(read.toString())
+        .results()
+        .forEach(id -> clients.cancel(id.group(), children::add));
+
+    assertAllChildrenAreFound();
+  }
+
+  @Test
+  void aCommitHasAStatusWhileItsChildCannotStart() {
+    startParents();
+    fleet.dropped = (_, packet) -> packet.getRequest().getHome().hasChild();
+    fleet.scheduler.runFor(200);
+    fleet.<Outcome<Boolean>>await(then -> fleet.admin("n1").setReadOnly(true, Stamps.NONE, then));
+
+    for (int i = 0; i < PARENTS; i++) {
+      clients.status("p" + i, 0, this::askForChild);
+    }
+
+    fleet.awaitThat("all were asked for", () -> children.size() == PARENTS);
+    assertThat(children)
+        .noneMatch(Outcome.Refused.class::isInstance)
+        .anyMatch(Outcome.Unknown.class::isInstance);
+  }
+
+  @Test
+  void aChildIsNotThereBeforeItsParentHasCommitted() {
+    startParents();
+    fleet.dropped = (_, packet) -> packet.hasIncrement();
+    fleet.scheduler.runFor(2_000);
+
+    assertThat(fleet.<Outcome<Status>>await(then -> clients.status("child-p1", 0, then)))
+        .isInstanceOf(Outcome.Refused.class);
   }
 
   private void startParents() {

@@ -1,6 +1,7 @@
 package dev.fermata.verification.membership;
 
 import dev.fermata.api.CallFailed;
+import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
@@ -20,7 +21,9 @@ public final class Wiring {
 
   @Workflow
   public static String delegate(Flow flow, Nothing nothing) {
-    var child = flow.startAfterCommit("wire", nothing);
+    var child = "child-" + flow.id();
+    flow.startAfterCommit(child, "wire", nothing);
+    flow.put(Channels.named("children", Nothing.class).at(child), nothing);
     flow.callAfterCommit(TELL, new Child(child));
     return child;
   }

@@ -131,6 +131,10 @@ public final class Home {
         command.getForget().getAttemptsList().forEach(attempts::forget);
         yield NOTHING;
       }
+      case PIN -> {
+        workflows.pins().add(command.getPin().getWorkflow(), command.getPin().getStarter());
+        yield NOTHING;
+      }
       case UNPIN -> {
         command.getUnpin().getIdsList().forEach(workflows.pins()::remove);
         yield NOTHING;

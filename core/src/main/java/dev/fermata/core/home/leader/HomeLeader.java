@@ -208,6 +208,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case START -> start(request, reply);
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
+      case PIN -> homeLog.propose(command.setPin(request.getPin()).build(), reply);
       case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case SEND -> messageIntake.serve(request.getSend(), reply);
@@ -426,7 +427,9 @@ public final class HomeLeader implements Home.Listener {
 
   private HomeResponse childrenOf(String id) {
     var parent = home.workflows.find(id);
-    var children = WorkflowIds.newBuilder();
+    var children =
+        WorkflowIds.newBuilder()
+            .setOpen(parent == null ? home.workflows.isExpected(id) : !parent.hasEnded());
     if (parent != null) {
       for (var child : parent.children()) {
         children.addIds(child.getWorkflow());

@@ -16,8 +16,10 @@ import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +42,16 @@ final class StartGuard implements LeaderTask {
 
   private final WorkflowTable workflows;
   private final Starters starters;
+  private final ExpectedChildren expected;
   private final TriggerRuns triggers;
   private final HomeLog homeLog;
   private final Loop loop;
 
   /** How many starts of each workflow have arrived, and are not answered yet. */
   private final Map<String, Integer> arriving = new HashMap<>();
+
+  /** The workflows of the page that is being reviewed, unless they were pinned anew since. */
+  private final Set<String> underReview = new HashSet<>();
 
   private boolean mayHavePins = true;
   private boolean closed;
@@ -61,6 +67,7 @@ final class StartGuard implements LeaderTask {
       Loop loop) {
     this.workflows = workflows;
     this.starters = starters;
+    this.expected = new ExpectedChildren(workflows, starters, loop);
     this.triggers = triggers;
     this.homeLog = homeLog;
     this.loop = loop;
@@ -70,18 +77,17 @@ final class StartGuard implements LeaderTask {
   void serve(Request request, Consumer<Response> reply, Server next) {
     var home = request.getHome();
     var start = home.hasChild() ? home.getChild() : home.getStart();
+    if (home.hasPin()) {
+      underReview.remove(home.getPin().getWorkflow());
+      next.serve(request, arrive(home.getPin().getWorkflow(), reply));
+      return;
+    }
     if (!start.hasStarter()) {
-      next.serve(request, reply);
+      expected.serve(request, reply, next);
       return;
     }
     var id = start.getWorkflow();
-    arriving.merge(id, 1, Integer::sum);
-    Consumer<Response> answer =
-        response -> {
-          arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
-          mayHavePins = true;
-          reply.accept(response);
-        };
+    var answer = arrive(id, reply);
     starters.ask(
         start.getStarter(),
         listed -> {
@@ -92,6 +98,15 @@ final class StartGuard implements LeaderTask {
             answer.accept(Response.newBuilder().setHome(Home.refusal(why)).build());
           }
         });
+  }
+
+  private Consumer<Response> arrive(String id, Consumer<Response> reply) {
+    arriving.merge(id, 1, Integer::sum);
+    return response -> {
+      arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+      mayHavePins = true;
+      reply.accept(response);
+    };
   }
 
   /** A cut must not have a run without the commit that listed it, so the start names a position. */
@@ -117,18 +132,25 @@ final class StartGuard implements LeaderTask {
   public void close() {
     closed = true;
     starters.close();
+    expected.close();
   }
 
   private void review(List<Pin> page) {
     var asked = page.stream().filter(this::mayBeStruckOff).toList();
     mayHavePins |= !page.isEmpty();
-    var struckOff = new ArrayList<Pin>();
+    underReview.clear();
+    page.forEach(pin -> underReview.add(pin.workflow()));
+    // A split's sweep finds only the pins of workflows that have started.
+    var struckOff = new ArrayList<>(page);
+    struckOff.removeIf(pin -> workflows.isOwn(pin.workflow()));
     int[] unanswered = {asked.size()};
     for (var pin : asked) {
       starters.ask(
           pin.starter(),
           listed -> {
-            if (listed.isPresent() && !listed.get().ids().contains(pin.workflow())) {
+            if (listed.isPresent()
+                && !listed.get().open()
+                && !listed.get().ids().contains(pin.workflow())) {
               struckOff.add(pin);
             }
             if (--unanswered[0] == 0) {
@@ -137,7 +159,7 @@ final class StartGuard implements LeaderTask {
           });
     }
     if (asked.isEmpty()) {
-      goOnAfter(page);
+      unpin(struckOff, page);
     }
   }
 
@@ -154,7 +176,7 @@ final class StartGuard implements LeaderTask {
   private void keepThoseSetAside(List<Pin> struckOff, Runnable then) {
     var byTrigger =
         struckOff.stream()
-            .filter(pin -> pin.starter().hasTrigger())
+            .filter(pin -> pin.starter().hasTrigger() && workflows.isOwn(pin.workflow()))
             .collect(groupingBy(pin -> pin.starter().getTrigger(), TreeMap::new, toList()));
     int[] unanswered = {byTrigger.size()};
     byTrigger.forEach(
@@ -175,7 +197,8 @@ final class StartGuard implements LeaderTask {
   }
 
   private void unpin(List<Pin> struckOff, List<Pin> page) {
-    struckOff.removeIf(pin -> arriving.containsKey(pin.workflow()));
+    struckOff.removeIf(
+        pin -> arriving.containsKey(pin.workflow()) || !underReview.contains(pin.workflow()));
     if (struckOff.isEmpty()) {
       goOnAfter(page);
     } else {

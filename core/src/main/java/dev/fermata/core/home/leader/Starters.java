@@ -76,7 +76,10 @@ final class Starters {
                 answered.accept(
                     response.hasChildren()
                         ? Optional.of(
-                            new Listed(Set.copyOf(response.getChildren().getIdsList()), null))
+                            new Listed(
+                                Set.copyOf(response.getChildren().getIdsList()),
+                                null,
+                                response.getChildren().getOpen()))
                         : Optional.empty())));
   }
 }

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  * call, or with nothing if that cannot be read now. All names are stored names.
  */
 public interface TriggerRuns {
-  /** The ids on a list, and the position of the read if the list is in the space. */
-  record Listed(Set<String> ids, @Nullable Position at) {}
+  /**
+   * The ids on a list, and the position of the read if the list is in the space.
+   *
+   * @param open whether it is that of a parent which has not ended, and so may yet list any
+   */
+  record Listed(Set<String> ids, @Nullable Position at, boolean open) {
+    public Listed(Set<String> ids, @Nullable Position at) {
+      this(ids, at, false);
+    }
+  }
 
   /** The runs on a trigger's list, which are the only ones that may start. */
   void read(String trigger, Consumer<Optional<Listed>> then);

@@ -156,6 +156,10 @@ public final class WorkflowTable {
     return isOwn(id) && findStored(id) == null && expected.add(id);
   }
 
+  public boolean isExpected(String id) {
+    return expected.contains(id);
+  }
+
   /** Forgets the starts of a leader that has stepped down. */
   public void expectNone() {
     expected.clear();

@@ -36,6 +36,7 @@ final class HomeRules {
       }
       case START,
           CHILD,
+          PIN,
           CHILDREN_OF,
           LOOK_UP,
           RECLAIM,
