@@ -9,6 +9,7 @@ import dev.fermata.core.cluster.Membership;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.control.CounterReplica;
+import dev.fermata.core.control.CurrentView;
 import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.control.Positions;
 import dev.fermata.core.control.ViewRefresher;
@@ -124,7 +125,8 @@ public final class Lane implements Network.Receiver {
             nodeState.settings().shard().monitor());
     var snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, positions);
     var snapshotsOfTriggers = new Snapshots(router, loop, scheduler, Party.TRIGGERS, positions);
-    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor);
+    var currentView = new CurrentView(router, positions);
+    this.jobs = new AdminJobs(nodeState, index, router, loop, supervisor, currentView);
     this.localReplicas =
         new LocalReplicas(
             nodeState,
@@ -140,7 +142,7 @@ public final class Lane implements Network.Receiver {
                 programLoader.load(
                     start.getProgram(),
                     program -> supervisor.checkAnswer(program, start, type, answer, then)));
-    var grants = new GrantGate(router, loop, this::hasAllDeploys);
+    var grants = new GrantGate(router, loop, currentView);
     this.worker =
         new Worker(
             router,
@@ -154,7 +156,7 @@ public final class Lane implements Network.Receiver {
             grants,
             nodeState.settings().speculateAfter());
     var feed = new ChangeFeed(router, loop, scheduler, positions);
-    var refresher = new ViewRefresher(router);
+    var refresher = new ViewRefresher(currentView::await);
     BiFunction<Party, Snapshots, ClientService> serviceFor =
         (party, reads) ->
             new ClientService(
@@ -167,8 +169,7 @@ public final class Lane implements Network.Receiver {
                 reads,
                 feed,
                 grants,
-                refresher::refresh,
-                this::hasAllDeploys);
+                refresher::refresh);
     this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);
     this.clientOfTriggers = serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers);
     var marks = new RestoreMarks(router);
@@ -393,12 +394,6 @@ public final class Lane implements Network.Receiver {
     if (membership != null) {
       membership.onGossip(node, packet, relayable);
     }
-  }
-
-  private boolean hasAllDeploys() {
-    boolean leased = nodeState.hasViewLease(loop.millis());
-    seeNewestView();
-    return leased;
   }
 
   private void tick() {

@@ -334,6 +334,8 @@ public final class Admin {
             job.end(Stamps.overtaken());
           } else if (response.hasRefusal()) {
             job.end(new Outcome.Refused<>(Why.CONFLICT, response.getRefusal()));
+          } else if (request.hasGrant()) {
+            jobs.currentView.publish(() -> job.end(outcome.apply(response.getView())), job::atEnd);
           } else {
             job.end(outcome.apply(response.getView()));
           }

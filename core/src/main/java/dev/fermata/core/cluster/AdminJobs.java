@@ -1,5 +1,6 @@
 package dev.fermata.core.cluster;
 
+import dev.fermata.core.control.CurrentView;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
@@ -61,9 +62,17 @@ public final class AdminJobs {
   final Router router;
   final Loop loop;
   final Supervisor supervisor;
+  final CurrentView currentView;
   private final Map<Long, BiConsumer<String, Packet>> listeners = new HashMap<>();
 
-  public AdminJobs(NodeState nodeState, int lane, Router router, Loop loop, Supervisor supervisor) {
+  public AdminJobs(
+      NodeState nodeState,
+      int lane,
+      Router router,
+      Loop loop,
+      Supervisor supervisor,
+      CurrentView currentView) {
+    this.currentView = currentView;
     this.supervisor = supervisor;
     this.nodeState = nodeState;
     this.lane = lane;

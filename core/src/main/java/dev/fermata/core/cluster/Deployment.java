@@ -199,10 +199,11 @@ final class Deployment {
     }
     // A refusal leaves the outcome unknown: a retry can be refused after the first request took
     // effect.
-    job.end(
-        response.hasRefusal()
-            ? new Outcome.Unknown<>(response.getRefusal())
-            : new Outcome.Done<>(deployed));
+    if (response.hasRefusal()) {
+      job.end(new Outcome.Unknown<>(response.getRefusal()));
+    } else {
+      jobs.currentView.publish(() -> job.end(new Outcome.Done<>(deployed)), job::atEnd);
+    }
   }
 
   private View ownPart() {

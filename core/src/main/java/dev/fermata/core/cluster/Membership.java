@@ -142,8 +142,7 @@ public final class Membership {
       return;
     }
     heartbeatInFlight = true;
-    long sentAtMillis = loop.millis();
-    send(response -> onHeartbeatAnswer(response, sentAtMillis));
+    send(this::onHeartbeatAnswer);
   }
 
   /**
@@ -189,7 +188,7 @@ public final class Membership {
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 
-  private void onHeartbeatAnswer(ControlResponse response, long sentAtMillis) {
+  private void onHeartbeatAnswer(ControlResponse response) {
     if (response.hasRefusal()) {
       LOG.warn("The cluster does not admit this node yet: {}", response.getRefusal());
       loop.after(timings.refusedPauseMillis, () -> heartbeatInFlight = false);
@@ -200,10 +199,6 @@ public final class Membership {
     nodeState.setInTouch(true);
     nodeState.setActingLeaders(response.getActingLeadersMap());
     offer(response.getView());
-    // A later leader outwaits only the leases of the nodes in its view.
-    if (Views.node(newest, nodeState.self().getNode()).isPresent()) {
-      nodeState.renewViewLease(sentAtMillis);
-    }
     sendHeartbeat();
   }
 

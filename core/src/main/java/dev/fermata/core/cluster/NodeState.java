@@ -68,7 +68,6 @@ public final class NodeState {
 
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
-  private volatile long viewLeaseEndMillis = Long.MIN_VALUE;
   private volatile boolean inTouch;
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
@@ -256,16 +255,6 @@ public final class NodeState {
   /** Whether the control group's leader has lately answered a heartbeat. */
   boolean isInTouch() {
     return inTouch;
-  }
-
-  /** Whether every deploy that has returned is in {@link #newestView}. */
-  public boolean hasViewLease(long nowMillis) {
-    return nowMillis < viewLeaseEndMillis;
-  }
-
-  /** The control leader has answered a heartbeat that was sent at this time. */
-  void renewViewLease(long sentAtMillis) {
-    viewLeaseEndMillis = sentAtMillis + timings.control().viewLeaseMillis;
   }
 
   void onSurvey(boolean clean, long viewVersion, long beganAtMillis) {

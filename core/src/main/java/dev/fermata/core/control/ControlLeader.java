@@ -137,13 +137,13 @@ final class ControlLeader implements Server {
                   .formatted(duplicate.getId(), duplicate.getPeer())));
       return;
     }
-    Runnable grantLease =
+    Runnable sendView =
         () ->
             reply.accept(
                 viewUnless(heartbeat.getVersion()).toBuilder()
                     .putAllActingLeaders(actingLeaders)
                     .build());
-    Runnable answer = () -> log.confirm(grantLease);
+    Runnable answer = () -> log.confirm(sendView);
     if (heartbeat.getSaving()) {
       heartbeats.noteMeasurements(heartbeat);
       answer.run();

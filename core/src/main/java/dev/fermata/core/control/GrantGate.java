@@ -7,7 +7,6 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.Namespace;
 import java.util.Collection;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +14,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges one lane's uses of other namespaces' channels, by the {@link Grants} in its view.
  *
- * <p>Invariant: it refuses only by a view that it has fetched since it was asked. It allows by an
- * older one only while its node cannot have missed a revocation.
+ * <p>Invariant: it refuses only by a view that it has fetched since it was asked. It allows only by
+ * one that has every revocation which had returned by then.
  */
 public final class GrantGate {
   private final Router router;
   private final Loop loop;
   private final ViewRefresher refresher;
-  private final BooleanSupplier hasViewLease;
+  private final ViewRefresher withAllGrants;
+  private final CurrentView current;
 
-  public GrantGate(Router router, Loop loop, BooleanSupplier hasViewLease) {
+  public GrantGate(Router router, Loop loop, CurrentView current) {
     this.router = router;
     this.loop = loop;
     this.refresher = new ViewRefresher(router);
-    this.hasViewLease = hasViewLease;
+    this.withAllGrants = new ViewRefresher(current::await);
+    this.current = current;
   }
 
   /**
@@ -41,7 +42,7 @@ public final class GrantGate {
       Collection<ChannelUse> foreign,
       Runnable allowed,
       Consumer<Outcome<T>> otherwise) {
-    if (foreign.isEmpty() || (hasViewLease.getAsBoolean() && forbidden(user, foreign) == null)) {
+    if (foreign.isEmpty()) {
       allowed.run();
       return;
     }
@@ -60,21 +61,17 @@ public final class GrantGate {
             });
     var once = judge.andThen(_ -> judge.cancel());
     var deadline = loop.after(loop.timings().request().timeoutMillis, () -> once.accept(false));
-    refresher.refresh(
+    Runnable fetched =
         () -> {
           deadline.cancel();
           once.accept(true);
-        });
+        };
+    withAllGrants.refresh(() -> refresher.refreshUnless(forbidden(user, foreign) == null, fetched));
   }
 
-  /** Runs a task once the view lacks no grant or deploy that has returned, which is usually now. */
+  /** See {@link CurrentView#await}. */
   public void withCurrentView(Runnable task) {
-    if (hasViewLease.getAsBoolean()) {
-      task.run();
-    } else {
-      // The shared refresher drops its waiters when there are too many.
-      new ViewRefresher(router).refresh(task);
-    }
+    current.await(task);
   }
 
   /** Makes a read of these channels. It is judged again at its end, since it may be a long poll. */

@@ -42,11 +42,6 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     /** For how many more ticks the node's measurements count. */
     long freshTicks;
 
-    /** Even a node that is down in the view may have had a lease from the last leader. */
-    boolean mayHaveLease() {
-      return isUp() || ticksInOffice < timings.downTicks;
-    }
-
     boolean isUp() {
       return silentTicks < timings.downTicks;
     }
@@ -66,7 +61,6 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   private final long ticksUntilLost;
   private final ControlTimings timings;
   private boolean hasNews;
-  private long ticksInOffice;
   private long ticksToAwaitArrivals;
 
   HeartbeatTable(View view, long rebuildAfterMillis, ControlTimings timings) {
@@ -211,7 +205,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     entries.values().forEach(Entry::answerNow);
   }
 
-  /** Calls back once every node that may have a lease has saved this version of the view. */
+  /** Calls back once every node that is up has saved this version of the view. */
   void onceAllHave(long version, Runnable then) {
     spreading.add(new Spreading(version, then));
   }
@@ -221,7 +215,6 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     boolean changed = hasNews || ticksToAwaitArrivals == 1;
     ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);
     hasNews = false;
-    ticksInOffice++;
     long oldestVersion = Long.MAX_VALUE;
     for (var entry : entries.values()) {
       long silence = ++entry.silentTicks;
@@ -230,7 +223,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
       if (silence >= timings.heartbeatTicks) {
         entry.answerNow();
       }
-      if (entry.mayHaveLease()) {
+      if (entry.isUp()) {
         oldestVersion = Math.min(oldestVersion, entry.version);
       }
     }

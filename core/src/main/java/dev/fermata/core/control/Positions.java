@@ -95,11 +95,17 @@ public final class Positions implements Sequencer {
     }
   }
 
+  /** Requests that are sent from now on raise the counter this far. */
+  void raiseTo(Position counter) {
+    highest = SerialOrder.later(highest, counter);
+  }
+
   /** Serves as another lane's proxy: fetches its ticks with this lane's next request. */
   public void fetchFor(String node, Packet request) {
     if (gathering.size() >= MAX_GATHERED_FOR_OTHERS) {
       return;
     }
+    raiseTo(request.getIncrement().getAtLeast());
     var answer = Packet.newBuilder().setLane(request.getReplyLane()).setId(request.getId());
     gathering.add(
         new Asker(
@@ -231,7 +237,7 @@ public final class Positions implements Sequencer {
         return;
       }
       if (offer.getChosen()) {
-        highest = SerialOrder.later(highest, offer.getReached());
+        raiseTo(offer.getReached());
         finish(offer);
         return;
       }
@@ -241,7 +247,7 @@ public final class Positions implements Sequencer {
       offers.add(node, offer);
       var choice = offers.choice();
       if (choice != null) {
-        highest = SerialOrder.later(highest, choice.getReached());
+        raiseTo(choice.getReached());
       }
       if (choice != null && offers.isWrittenBack(choice)) {
         finish(choice);

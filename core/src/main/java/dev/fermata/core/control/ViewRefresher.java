@@ -3,17 +3,23 @@ package dev.fermata.core.control;
 import dev.fermata.core.rpc.Router;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Brings a lane's view up to date on demand, with one request at a time however many ask. */
 public final class ViewRefresher {
   private static final int MAX_WAITING = 10_000;
 
-  private final Router router;
+  private final Consumer<Runnable> fetch;
   private List<Runnable> gathering = new ArrayList<>();
   private boolean asking;
 
   public ViewRefresher(Router router) {
-    this.router = router;
+    this(then -> ControlRequests.refresh(router, then));
+  }
+
+  /** For another way to bring the view up to date, such as {@link CurrentView#await}. */
+  public ViewRefresher(Consumer<Runnable> fetch) {
+    this.fetch = fetch;
   }
 
   /**
@@ -27,6 +33,14 @@ public final class ViewRefresher {
     }
   }
 
+  public void refreshUnless(boolean isGoodEnough, Runnable then) {
+    if (isGoodEnough) {
+      then.run();
+    } else {
+      refresh(then);
+    }
+  }
+
   private void ask() {
     if (asking || gathering.isEmpty()) {
       return;
@@ -34,8 +48,7 @@ public final class ViewRefresher {
     var batch = gathering;
     gathering = new ArrayList<>();
     asking = true;
-    ControlRequests.refresh(
-        router,
+    fetch.accept(
         () -> {
           asking = false;
           ask();

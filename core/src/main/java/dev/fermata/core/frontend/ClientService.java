@@ -10,6 +10,7 @@ import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.GrantGate;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
@@ -42,7 +43,6 @@ import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -161,10 +161,8 @@ public final class ClientService {
   private final Snapshots snapshots;
   private final ChangeFeed feed;
   private final GrantGate grants;
-  private final Consumer<Runnable> refreshView;
-
-  /** False if this node may have missed a deploy, since it was down, frozen or cut off. */
-  private final BooleanSupplier hasAllDeploys;
+  private final Consumer<Runnable> withAllDeploys;
+  private final ViewRefresher refresher;
 
   public ClientService(
       Router router,
@@ -176,8 +174,7 @@ public final class ClientService {
       Snapshots snapshots,
       ChangeFeed feed,
       GrantGate grants,
-      Consumer<Runnable> refreshView,
-      BooleanSupplier hasAllDeploys) {
+      Consumer<Runnable> withAllDeploys) {
     this.router = router;
     this.loop = loop;
     this.timings = loop.timings().request();
@@ -189,8 +186,8 @@ public final class ClientService {
     this.snapshots = snapshots;
     this.feed = feed;
     this.grants = grants;
-    this.refreshView = refreshView;
-    this.hasAllDeploys = hasAllDeploys;
+    this.withAllDeploys = withAllDeploys;
+    this.refresher = new ViewRefresher(router);
   }
 
   /**
@@ -467,10 +464,7 @@ public final class ClientService {
     return true;
   }
 
-  /**
-   * Loads the program of a workflow type. The view is refreshed first if this node may have missed
-   * a deploy, or does not know the type.
-   */
+  /** Loads the program of a workflow type, as of the latest deploy that has returned. */
   private void load(String type, Consumer<String> missing, Consumer<Program> then) {
     Runnable load =
         () -> {
@@ -487,11 +481,7 @@ public final class ClientService {
               "No deployed program has the workflow type '%s'. The types are %s."
                   .formatted(Namespace.localName(type), types));
         };
-    if (hasAllDeploys.getAsBoolean() && router.view().containsTypes(type)) {
-      load.run();
-    } else {
-      refreshView.accept(load);
-    }
+    withAllDeploys.accept(() -> refresher.refreshUnless(router.view().containsTypes(type), load));
   }
 
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */

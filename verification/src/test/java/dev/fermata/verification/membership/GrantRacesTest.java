@@ -31,6 +31,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants and namespaces against late views, failures, splits and a promotion. */
 class GrantRacesTest {
@@ -99,12 +101,26 @@ class GrantRacesTest {
   /** It wakes before its network does, and for a moment takes itself for the leader. */
   @Test
   void soDoesASuspendedLeaderOfTheControlGroup() {
+    revokeDuringASuspension(fleet.overview().sequencer().leader(), false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n1", "n2", "n3"})
+  void andANodeWhoseClockStoodStill(String node) {
+    revokeDuringASuspension(node, true);
+  }
+
+  private void revokeDuringASuspension(String node, boolean clockStops) {
     change(false);
-    var node = fleet.overview().sequencer().leader();
+    assertThat(transact(node, "put", PUT)).isInstanceOf(Outcome.Done.class);
+    long pausedAt = fleet.scheduler.millis();
     var other = fleet.admin(node.equals("n1") ? "n2" : "n1");
     fleet.cutOff.add(node);
     fleet.node(node).loops().forEach(MemoryLoop::pause);
     region.<Grant>done(then -> other.grant(ALL, true, Stamps.NONE, then));
+    if (clockStops) {
+      fleet.node(node).loops().forEach(loop -> loop.setOrigin(pausedAt - fleet.scheduler.millis()));
+    }
     fleet.node(node).loops().forEach(MemoryLoop::resume);
 
     var allowed = new ArrayList<Integer>();

@@ -65,12 +65,6 @@ public final class ControlTimings extends TimingGroup {
   /** How long a node may send no heartbeat before it is declared down. */
   public final long downTicks = vary(25);
 
-  /**
-   * For this long after sending a heartbeat that was answered, a node cannot have missed a deploy.
-   * A deploy waits for every node until the node is declared down, which takes a quarter longer.
-   */
-  public final long viewLeaseMillis = downTicks * TICK_MILLIS * 4 / 5;
-
   /** How long rebalancing waits after a node arrives, since a whole zone may be starting. */
   public final long arrivalTicks = vary(30);
 
@@ -113,7 +107,8 @@ public final class ControlTimings extends TimingGroup {
   public ControlTimings(Variation variation) {
     super(variation);
     require(
-        2 * heartbeatMillis < viewLeaseMillis, "the next heartbeat is answered within the lease");
+        2 * heartbeatMillis < downTicks * TICK_MILLIS * 4 / 5,
+        "one late heartbeat takes no node down");
     require(
         heartbeatMillis < gossipMemberTicks * MEMBER_TICK_MILLIS,
         "a heartbeat's long poll is not silence");
