@@ -90,7 +90,7 @@ public final class Identity {
           new Bounds("survivors", 2, 4, 0, 1, 2, 0, 0),
           new Bounds("survivors-reboot", 1, 3, 1, 1, 2, 0, 0),
           new Bounds("survivors-absence", 1, 3, 0, 1, 1, 0, 2),
-          new Bounds("stored-survivors", 2, 2, 0, 1, 2, 1, 0),
+          new Bounds("stored-survivors", 1, 3, 0, 1, 2, 1, 0),
           new Bounds("holders", 2, 2, 0, 1, 2, 1, 0));
 
   // The last three are the proxies in the store.
@@ -204,9 +204,9 @@ public final class Identity {
       }
       // This scenario is too large unless it begins with its naming committed.
       for (int other : machines(0b111 & ~(1 << leader))) {
-        var naming = new Naming(1 << leader | 1 << other, 0, 0, 1);
+        var naming = new Naming(1 << leader | 1 << other, 0, 1, 1);
         State named = start.copy();
-        named.values[COMMITTED] = (short) intern(new Log(first, 0, 0b111, 0, 0, 0, naming));
+        named.values[COMMITTED] = (short) intern(new Log(first, 0, 0b111, 0, 1, 0, naming));
         for (int m = 0; m < 3; m++) {
           named.set(m, LOG, named.values[COMMITTED]);
           named.set(m, COMMIT, named.values[COMMITTED]);
