@@ -18,6 +18,7 @@ public final class MemoryLoop implements Loop {
 
   private final class Task implements Timer, Runnable {
     private final Runnable task;
+    private long dueMillis = Long.MIN_VALUE;
     private boolean cancelled;
 
     Task(Runnable task) {
@@ -39,6 +40,10 @@ public final class MemoryLoop implements Loop {
       }
       if (paused) {
         overdue.add(this);
+        return;
+      }
+      if (dueMillis > awakeMillis()) {
+        scheduler.after(dueMillis - awakeMillis(), this);
         return;
       }
       tasksBegun++;
@@ -64,6 +69,7 @@ public final class MemoryLoop implements Loop {
   private @Nullable Processor processor;
   private long wallOffsetMillis = FIRST_WALL_MILLIS;
   private long originMillis;
+  private long suspendedMillis;
   private long lagMillis;
   private long offloadMillis = 1;
   private long tasksBegun;
@@ -92,6 +98,12 @@ public final class MemoryLoop implements Loop {
     while (!overdue.isEmpty()) {
       scheduler.after(0, overdue.remove());
     }
+  }
+
+  /** Resumes as a machine whose clock and timers have stood still for this part of the pause. */
+  public void wakeAfter(long millis) {
+    suspendedMillis += millis;
+    resume();
   }
 
   /** Sets the origin of monotonic time, which differs between processes. Call it before any use. */
@@ -132,7 +144,11 @@ public final class MemoryLoop implements Loop {
 
   @Override
   public long millis() {
-    return originMillis + scheduler.millis();
+    return originMillis + awakeMillis();
+  }
+
+  private long awakeMillis() {
+    return scheduler.millis() - suspendedMillis;
   }
 
   @Override
@@ -167,6 +183,7 @@ public final class MemoryLoop implements Loop {
   @Override
   public Timer after(long millis, Runnable task) {
     var scheduled = new Task(task);
+    scheduled.dueMillis = awakeMillis() + millis;
     var timer = scheduler.after(millis, scheduled);
     return () -> {
       timer.cancel();

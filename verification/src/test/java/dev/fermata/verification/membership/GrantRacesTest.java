@@ -118,10 +118,8 @@ class GrantRacesTest {
     fleet.cutOff.add(node);
     fleet.node(node).loops().forEach(MemoryLoop::pause);
     region.<Grant>done(then -> other.grant(ALL, true, Stamps.NONE, then));
-    if (clockStops) {
-      fleet.node(node).loops().forEach(loop -> loop.setOrigin(pausedAt - fleet.scheduler.millis()));
-    }
-    fleet.node(node).loops().forEach(MemoryLoop::resume);
+    long stood = clockStops ? fleet.scheduler.millis() - pausedAt : 0;
+    fleet.node(node).loops().forEach(loop -> loop.wakeAfter(stood));
 
     var allowed = new ArrayList<Integer>();
     for (int millis = 0; millis < 3_000; millis += 20) {
