@@ -138,22 +138,23 @@ public final class Membership {
   }
 
   private void sendHeartbeat() {
-    if (heartbeatInFlight || saving || refused || !Views.isBootstrapped(router.view())) {
+    if (heartbeatInFlight || waitsForItsDisk() || refused || !Views.isBootstrapped(router.view())) {
       return;
     }
     heartbeatInFlight = true;
-    send(this::onHeartbeatAnswer);
+    send(false, this::onHeartbeatAnswer);
   }
 
   /**
-   * Reports measurements while a view is being saved, so that operators see why the node is silent.
-   * It sends no real heartbeats meanwhile, so that nothing waits forever for a node that cannot
-   * save.
+   * Reports measurements while the node waits for its disk, so that operators see why the node is
+   * silent. It sends no real heartbeats meanwhile, so that nothing waits forever for a node that
+   * cannot save.
    */
   private void reportWhileSaving() {
-    if (saving && !reporting && !refused && Views.isBootstrapped(router.view())) {
+    if (waitsForItsDisk() && !reporting && !refused && Views.isBootstrapped(router.view())) {
       reporting = true;
       send(
+          true,
           response -> {
             reporting = false;
             offer(response.getView());
@@ -161,7 +162,14 @@ public final class Membership {
     }
   }
 
-  private void send(Consumer<ControlResponse> answered) {
+  /** A quiet cluster has no view to save, and only the log then shows that the disk hangs. */
+  private boolean waitsForItsDisk() {
+    return saving
+        || nodeState.routing().measurements().slowestSyncMillis()
+            > loop.timings().raft().diskStallMillis;
+  }
+
+  private void send(boolean onlyReports, Consumer<ControlResponse> answered) {
     var zone = nodeState.settings().self().getZone();
     var measurements =
         nodeState
@@ -180,7 +188,7 @@ public final class Membership {
             .setNode(self)
             .addAllMeasurements(measurements)
             .putAllRequestRates(nodeState.routing().measurements().requestRates())
-            .setSaving(saving)
+            .setSaving(onlyReports)
             .setWasMember(nodeState.wasMember())
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());

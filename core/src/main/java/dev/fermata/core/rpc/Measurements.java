@@ -104,6 +104,11 @@ public final class Measurements {
     figures.syncMillis = syncMillis;
   }
 
+  /** The longest that any lane's log is taking to sync. */
+  public synchronized long slowestSyncMillis() {
+    return lanes.values().stream().mapToLong(it -> it.syncMillis).max().orElse(-1);
+  }
+
   synchronized void onTraffic(String node, Network.Traffic traffic) {
     var connection = connections.computeIfAbsent(node, _ -> new Connection());
     connection.writes = (1 - WEIGHT) * connection.writes + traffic.writes();

@@ -2,8 +2,11 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.control.Views;
 import dev.fermata.memory.MemoryObjects;
 import dev.fermata.verification.known.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +74,26 @@ class EvictionsTest {
     fleet.machines.get("n2").disk.cutPower();
 
     expectServiceWith(fleet, load, returning);
+  }
+
+  @Test
+  void oneLosesPowerLongAfterAnothersLogBeganToHangInAQuietCluster() {
+    var fleet = Fleet.founded(1, 3, 3, 3);
+    var followers = new ArrayList<>(fleet.machines.keySet());
+    var leader = fleet.overview().sequencer().leader();
+    followers.remove(leader);
+    fleet.scheduler.runFor(60_000);
+    fleet.machines.get(followers.getFirst()).disk.setHangs(true);
+    var put = ByteString.copyFromUtf8("{\"put\":[{\"channel\":\"c\",\"key\":\"k\",\"tuple\":{}}]}");
+    fleet.node(leader).lane(0).clientService().transact("one", put, _ -> {});
+    fleet.scheduler.runFor(45_000);
+    assertThat(Views.isUp(fleet.view(), followers.getFirst())).isFalse();
+    fleet.kill(followers.getLast());
+    fleet.machines.get(followers.getLast()).disk.cutPower();
+
+    fleet.start(followers.getLast());
+    fleet.scheduler.runFor(5_000);
+    assertThat(fleet.overview().shards()).allMatch(shard -> shard.leader() != null);
   }
 
   /** Had n3 been killed, it would have its mark. Both n4 and n5 hold its token. */
