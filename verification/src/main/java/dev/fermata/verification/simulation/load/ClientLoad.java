@@ -297,6 +297,7 @@ public final class ClientLoad {
     var order = new Submission(fleet, clients, random, submission, this::onEnded);
     order.whenPaused(paused -> repairs.onPaused(order, paused));
     orders.add(order);
+    repairs.onSubmitted(submission);
     order.submit();
     return order;
   }

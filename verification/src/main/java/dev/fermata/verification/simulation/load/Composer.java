@@ -17,33 +17,37 @@ import java.util.List;
 final class Composer {
   private static final List<Figure> NESTING =
       List.of(Figure.IF, Figure.EACH, Figure.TOGETHER, Figure.RELAY);
+  private static final List<Figure> STEADY_FIGURES =
+      List.of(Figure.CUE, Figure.CALL, Figure.TOGETHER);
+  private static final List<Wording> STEADY_WORDINGS = List.of(Wording.NOTHING, Wording.DRAW);
 
   private final SeededRandom random;
   private final List<Figure> figures;
   private final List<Wording> wordings;
   private final double deedRate;
 
-  private Composer(SeededRandom random, double deedRate) {
+  private Composer(SeededRandom random, double deedRate, boolean steady) {
     this.random = random;
     this.deedRate = deedRate;
-    figures = random.some(List.of(Figure.values()));
-    wordings =
-        random.chance(0.4) ? List.of(Wording.NOTHING) : random.some(List.of(Wording.values()));
+    figures = random.some(steady ? STEADY_FIGURES : List.of(Figure.values()));
+    var possible = steady ? STEADY_WORDINGS : List.of(Wording.values());
+    wordings = random.chance(0.4) ? List.of(Wording.NOTHING) : random.some(possible);
   }
 
   static Score compose(SeededRandom random, int id) {
     boolean tame = random.chance(0.3);
-    var composer = new Composer(random, tame ? 0 : random.pick(List.of(0.3, 0.9)));
+    boolean steady = tame && random.chance(0.4);
+    var composer = new Composer(random, tame ? 0 : random.pick(List.of(0.3, 0.9)), steady);
     var parts = new ArrayList<>(List.of(composer.part(0, Figure.CUE, 0)));
     for (var part : composer.parts(2, 3)) {
       parts.add(part);
       if (tame && random.chance(0.6)) {
-        var figure = random.pick(List.of(Figure.CALL, Figure.MOVING_CALL));
+        var figure = steady ? Figure.CALL : random.pick(List.of(Figure.CALL, Figure.MOVING_CALL));
         var deed = new Manner(true, random.chance(0.5), Wording.NOTHING);
         parts.add(new Part(-part.id(), figure, part.item(), 0, deed, List.of()));
       }
     }
-    int waits = random.pick(List.of(0, 0, 0, 1, 2, 2, 3));
+    int waits = random.pick(steady ? List.of(1, 1, 2, 3) : List.of(0, 0, 0, 1, 2, 2, 3));
     return new Score(
         id,
         tame,
@@ -51,8 +55,19 @@ final class Composer {
         parts,
         waits,
         (int) random.scale(5, waits == 3 ? 30 : 200),
-        random.chance(0.5),
+        !steady && random.chance(0.5),
         random.chance(0.3));
+  }
+
+  /** Whether it makes the same calls and waits, whatever its cues and the clock say. */
+  static boolean isSteady(Score score) {
+    return !score.fickle() && score.parts().stream().allMatch(Composer::isSteady);
+  }
+
+  private static boolean isSteady(Part part) {
+    return STEADY_FIGURES.contains(part.figure())
+        && STEADY_WORDINGS.contains(part.manner().wording())
+        && part.parts().stream().allMatch(Composer::isSteady);
   }
 
   private List<Part> parts(int depth, int most) {

@@ -27,6 +27,7 @@ import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ final class Repairs {
   private final Set<Submission> considered = new HashSet<>();
 
   private final List<Submission> movable = new ArrayList<>();
+  private final Map<Integer, Integer> signals = new HashMap<>();
 
   /** The first version was deployed at the first try, so no repeat of that can come later. */
   private boolean firstDeployIsOver;
@@ -97,6 +99,15 @@ final class Repairs {
   void deployWithin(int millis) {
     for (var jar : random.some(List.of(FIXED, REWORDED))) {
       clients.later("a deploy", random.between(0, millis), () -> replace(jar));
+    }
+  }
+
+  /** Counts the signals that have set out for each score. */
+  void onSubmitted(Event.Submission submission) {
+    if (submission.type().equals(Event.Submission.TRANSACTION)) {
+      Json.parse(submission.input())
+          .findValues("score")
+          .forEach(it -> signals.merge(it.asInt(), 1, Integer::sum));
     }
   }
 
@@ -181,11 +192,17 @@ final class Repairs {
     };
   }
 
-  /** Cues change the questions and the waits, so any signal may be a reply to an earlier run. */
-  private static boolean mayDoubt(Submission order, Paused paused) {
-    return paused.getDetail().contains(Conflicts.OVER_A_REPLY)
-        && order.submission.type().equals(ImprovisationModel.TYPE)
-        && Json.parse(order.submission.input(), Improvisations.Score.class).waits() > 0;
+  /**
+   * A pause over a reply needs a signal that can be one, and a run that differs from an earlier
+   * one. Where no cue makes a difference, only another signal can, by going to another wait.
+   */
+  private boolean mayDoubt(Submission order, Paused paused) {
+    if (!paused.getDetail().contains(Conflicts.OVER_A_REPLY)
+        || !order.submission.type().equals(ImprovisationModel.TYPE)) {
+      return false;
+    }
+    var score = Json.parse(order.submission.input(), Improvisations.Score.class);
+    return signals.getOrDefault(score.id(), 0) >= (Composer.isSteady(score) ? 2 : 1);
   }
 
   /** A plain resume must only lead to the same conflict. */
