@@ -90,7 +90,8 @@ public final class Conflicts {
         doubt.isOld()
             ? "An earlier run had got %s, but this one has had other calls, reports or waits (%s)."
                 .formatted(reply, where)
-            : "It would get %s, but lacks a call, report or timeout of an earlier run (%s)."
+            : ("It would get %s, but lacks a call, report or timeout of an earlier run, or has"
+ + " added one before that run's last wait (%s).")
                 .formatted(reply, where));
   }
 

@@ -135,6 +135,10 @@ final class Inputs {
         long own = channels.staged(want.channel(), tuple) + channels.taken(want.channel(), tuple);
         picked.setTaken(Math.max(0, pick.getCopies() - own));
         picked.setLeft(pick.getSeen() - pick.getCopies());
+      } else if (interpreter.outputs().hash() != 0) {
+        picked.setHeard(channels.staged(want.channel(), tuple) < pick.getCopies());
+      }
+      if (want.takes() || picked.getHeard()) {
         picked.setAddressed(namesTheWorkflow(want.pattern()));
         line.setSubject(Namespace.localName(want.channel().getName()));
       }
@@ -203,21 +207,8 @@ final class Inputs {
     return line.setOutputs(interpreter.outputs().hash()).setListeners(listeners);
   }
 
-  /** Whether the workflow's id is a word of the pattern's key, or a text that it compares with. */
   boolean namesTheWorkflow(Pattern pattern) {
-    var id = Namespace.localName(interpreter.start().getWorkflow());
-    var key = " " + pattern.getChannel().getKey() + " ";
-    for (int at = key.indexOf(id); at > 0; at = key.indexOf(id, at + 1)) {
-      if (!Character.isLetterOrDigit(key.charAt(at - 1))
-          && !Character.isLetterOrDigit(key.charAt(at + id.length()))) {
-        return true;
-      }
-    }
-
-    var text = '"' + id + '"';
-    return pattern.getExact().toStringUtf8().contains(text)
-        || pattern.getConditionsList().stream()
-            .anyMatch(it -> it.getEqual().toStringUtf8().contains(text));
+    return new Addressee(Namespace.localName(interpreter.start().getWorkflow())).isIn(pattern);
   }
 
   private static boolean isTimed(Wait wait) {

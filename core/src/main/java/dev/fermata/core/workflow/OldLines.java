@@ -25,8 +25,7 @@ final class OldLines {
   /** The next line is the last. */
   private final StoredLines stack;
 
-  /** The channels on which a rewind has undone a timeout. What waits take there are replies. */
-  private final Set<Long> lateChannels;
+  private final ReplyChannels replyChannels;
 
   private final Set<ByteString> answers = new HashSet<>(0);
   private final Map<Long, Long> waits = new HashMap<>(0);
@@ -39,9 +38,9 @@ final class OldLines {
   /**
    * @param cut the lines that a new rewind has cut off, the latest first. Null if there is none
    */
-  OldLines(StoredLines stack, List<Long> lateChannels, @Nullable List<Line> cut) {
+  OldLines(StoredLines stack, ReplyChannels replyChannels, @Nullable List<Line> cut) {
     this.stack = stack;
-    this.lateChannels = new LinkedHashSet<>(lateChannels);
+    this.replyChannels = replyChannels;
     if (cut != null) {
       push(cut);
     }
@@ -86,8 +85,10 @@ final class OldLines {
   }
 
   boolean isReply(Line line) {
-    return (line.getKind() == Line.Kind.MESSAGE && !line.getUnread())
-        || line.getPicksList().stream().anyMatch(it -> it.getTaken() > 0 && isReply(it));
+    return !line.getUnread()
+        && (line.getKind() == Line.Kind.MESSAGE
+            || line.getPicksList().stream()
+                .anyMatch(it -> (it.getTaken() > 0 || it.getHeard()) && isReply(it)));
   }
 
   /** A match that has turned false binds nobody. */
@@ -140,16 +141,12 @@ final class OldLines {
     return line.getKind() == Line.Kind.TIMER && line.getListeners() != 0;
   }
 
-  Set<Long> lateChannels() {
-    return lateChannels;
-  }
-
   void store() {
     stack.store();
   }
 
   private boolean isReply(Line.Pick pick) {
-    return pick.getAddressed() || lateChannels.contains(pick.getChannel());
+    return pick.getAddressed() || replyChannels.has(pick.getChannel());
   }
 
   private void push(List<Line> cut) {
@@ -158,19 +155,36 @@ final class OldLines {
         stack.set(i, stack.get(i).toBuilder().clearTurnedFalse().build());
       }
     }
-    for (var line : cut) {
-      // A rewind to a timeout's last read leaves its timer fired.
-      if (!line.getTurnedFalse() || line.getAlternative() > 0) {
-        lateChannels.addAll(line.getMissedList());
-      }
-    }
+    replyChannels.cut(cut);
 
     // Whoever has sent a reply may know of all that came before it.
     boolean isTold = false;
-    for (var line : cut) {
+    for (var line : withSpareTuplesUnread(cut)) {
       isTold |= line.getTold() || isReply(line);
       stack.add(line.toBuilder().setTold(isTold).build());
     }
+  }
+
+  /**
+   * A rewind to a timeout gives that wait a tuple which the run has left, though a later wait may
+   * have read it, or taken it in a branch that was dropped.
+   */
+  private static List<Line> withSpareTuplesUnread(List<Line> cut) {
+    if (cut.isEmpty() || !cut.getLast().getTurnedFalse() || cut.getLast().getAlternative() > 0) {
+      return cut;
+    }
+    var taken = new HashMap<Long, Long>();
+    cut.forEach(line -> line.getPicksList().forEach(it -> add(taken, it.getTuple(), it.getTaken())));
+    var missed = cut.getLast().getMissedList();
+    Predicate<Line.Pick> isSpare =
+        it -> missed.contains(it.getChannel()) && !taken.containsKey(it.getTuple());
+    return cut.stream()
+        .map(
+            it ->
+                it.getPicksCount() > 0 && it.getPicksList().stream().allMatch(isSpare)
+                    ? it.toBuilder().setUnread(true).build()
+                    : it)
+        .toList();
   }
 
   private void count(Line line, int sign) {

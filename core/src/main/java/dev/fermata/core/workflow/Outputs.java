@@ -57,25 +57,31 @@ final class Outputs {
    */
   boolean called(Branch branch, Intent call) {
     long request = Keys.request(secret, call);
-    var method = call.getHttp().getMethod();
-    if (TicketCalls.isOne(call)
-        || call.getPrepares().getAtCommit()
-        || (call.getQuestion() && (method.equals("GET") || method.equals("HEAD")))) {
+    if (!mayAsk(call)) {
       silent.add(request);
       return false;
     }
 
     asked.add(request);
     excused.remove(request);
-    hash += Keys.mix(branch.lastCall, request);
+    add(branch, Keys.mix(branch.lastCall, request));
     branch.lastCall = request;
     branch.lastWait = 0;
     return true;
   }
 
-  void reported(long change) {
-    hash += change;
-    reports += change;
+  static boolean mayAsk(Intent call) {
+    var method = call.getHttp().getMethod();
+    return call.getKind() != Intent.Kind.TIMER
+        && !TicketCalls.isOne(call)
+        && !call.getPrepares().getAtCommit()
+        && !(call.getQuestion() && (method.equals("GET") || method.equals("HEAD")));
+  }
+
+  void reported(Branch branch, long change) {
+    long report = Keys.mix(branch.said(), change);
+    add(branch, report);
+    reports += report;
   }
 
   /** The part of the {@link #hash} that stems from labels and progress. */
@@ -134,6 +140,11 @@ final class Outputs {
     Arrays.stream(saved.asked()).forEach(asked::add);
     Arrays.stream(saved.silent()).forEach(silent::add);
     asked.forEach(excused::remove);
+  }
+
+  private void add(Branch branch, long output) {
+    hash += output;
+    branch.past = branch.past.saying(output);
   }
 
   private List<CallFacts> unused() {

@@ -52,7 +52,7 @@ final class Pasts {
       }
     }
     var deed = Ledger.isDeed(call) && KnownCalls.isResponse(answer) ? key : ByteString.EMPTY;
-    branch.past = merged(branch.past, new Past(Keys.mix(Keys.number(key), outcome), deed));
+    branch.past = merged(branch.past, new Past(Keys.mix(Keys.number(key), outcome), deed, 0));
   }
 
   /** Counts what the program is given, and not the evidence that a finding holds beside it. */
@@ -68,7 +68,9 @@ final class Pasts {
     for (var want : matching.wants()) {
       var others = channels.get(want.channel());
       if (others != null) {
-        branch.past = merged(branch.past, others);
+        // Rivals for tuples or messages take no turns, so neither's outputs lead to the other's.
+        boolean areRivals = want.shared() || Mailroom.isMailbox(want);
+        branch.past = merged(branch.past, areRivals ? others.silent() : others);
       }
     }
     for (var ceiling : finding.getCeilingsList()) {
@@ -93,7 +95,8 @@ final class Pasts {
     var before = channels.getOrDefault(channel, Past.NONE);
     // A sum, since the order in which branches reached the channel shows in the match's result.
     var latestDeed = calls.later(before.latestDeed(), by.past.latestDeed());
-    channels.put(channel, new Past(before.hash() + Keys.mix(by.path, by.past.hash()), latestDeed));
+    long hash = before.hash() + Keys.mix(by.path, by.past.hash());
+    channels.put(channel, new Past(hash, latestDeed, before.said() + by.past.said()));
   }
 
   /** From now on, what has happened on a private channel shows only in what a match lacks there. */
@@ -120,7 +123,7 @@ final class Pasts {
   private void sawTooFew(Branch branch, ChannelId channel) {
     for (var takers : List.of(emptied.getOrDefault(channel, Past.NONE), emptiedLongAgo)) {
       if (!takers.equals(Past.NONE)) {
-        branch.past = merged(branch.past, takers);
+        branch.past = merged(branch.past, takers.silent());
       }
     }
   }
@@ -131,6 +134,6 @@ final class Pasts {
 
   private Past merged(Past own, Past other) {
     return new Past(
-        Keys.mix(own.hash(), other.hash()), calls.later(own.latestDeed(), other.latestDeed()));
+        Keys.mix(own.hash(), other.hash()), calls.later(own.latestDeed(), other.latestDeed()), own.said() + other.said());
   }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The rule of replies. Every input passes here before it takes effect, whoever has chosen it, and
  * so gets its line in the {@link Transcript}.
  *
- * <p>A <em>reply</em> is a message, or a committed tuple that a wait takes if its pattern names the
- * workflow or a rewind has undone a timeout on its channel. All other tuples are data.
+ * <p>A <em>reply</em> is a message, or a committed tuple that a wait takes or reads if its pattern names the
+ * workflow or its channel is among the {@link ReplyChannels}. All other tuples are data.
  *
  * <p>Invariant: without a waiver, a reply reaches only a run that has repeated all calls, reports,
  * timers and replies that came before it. An old reply goes to the wait that it had.
@@ -42,6 +42,15 @@ final class ReplyCheck {
   /** Null until an input has been refused. */
   @Nullable Doubt doubt() {
     return doubt;
+  }
+
+  /** Whether the branch may begin its wait, which could get a reply that is already there. */
+  boolean admitsTheWaitOf(Branch branch) {
+    var reply = transcript.begins(branch);
+    if (reply != null) {
+      doubt = new Doubt(reply, false, branch);
+    }
+    return reply == null;
   }
 
   /** Whether the branch may have its call's answer, or the firing of its timer. */
@@ -167,7 +176,7 @@ final class ReplyCheck {
     }
     // What is taken before any output, or is left over at the end, answers no open question.
     return !old.losesAReplyTo(line)
-        && (line.getOutputs() == 0 || transcript.hadEnded() || !transcript.isBehindFor(line));
+        && (line.getPicksList().stream().allMatch(it -> it.getTaken() == 0) || line.getOutputs() == 0 || transcript.hadEnded() || !transcript.isBehindFor(line));
   }
 
   private Line lineOf(Branch branch, Wait.Matching match, Finding finding) {

@@ -41,10 +41,10 @@ final class Reporter {
     this.tree = tree;
   }
 
-  void publish(ByteString json) {
+  void publish(Branch branch, ByteString json) {
     Budget.PROGRESS_BYTES.check(json.size());
     if (!json.equals(progress)) {
-      transcript.reported(Keys.hash(json));
+      transcript.reported(branch, Keys.hash(json));
     }
     progress = json;
     report = null;
@@ -66,7 +66,7 @@ final class Reporter {
     for (var label : given) {
       change += Keys.hash(ByteString.copyFromUtf8(name + "=" + label.value));
     }
-    transcript.reported(change);
+    transcript.reported(branch, change);
   }
 
   SelfReport report() {

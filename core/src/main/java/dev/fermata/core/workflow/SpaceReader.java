@@ -115,11 +115,11 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private boolean mayHearAReply() {
-    var old = interpreter.transcript().old();
-    return old.toldTimeouts() > 0
-        || !old.lateChannels().isEmpty()
+    var transcript = interpreter.transcript();
+    return transcript.old().toldTimeouts() > 0
+        || Inputs.channelsOf(match).stream().anyMatch(transcript.replyChannels()::has)
         || match.wants().stream()
-            .anyMatch(it -> it.takes() && interpreter.inputs().namesTheWorkflow(it.pattern()));
+            .anyMatch(it -> interpreter.inputs().namesTheWorkflow(it.pattern()));
   }
 
   private OwnChannels channels() {

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
@@ -44,15 +45,14 @@ final class Transcript {
   private final TranscriptHead.Builder head;
   private final StoredLines past;
   private final OldLines old;
+  private final OutputOrder order;
+  private final ReplyChannels replyChannels;
 
   /** The stored lines of the events that are still to be replayed. */
   private final Deque<Line> toReplay = new ArrayDeque<>(0);
 
   /** The open calls and timers that no run before the last rewind had made. */
   private final Set<Long> newCalls;
-
-  /** The sums of reports that earlier runs have shown, and that this one has not come to. */
-  private final Set<Long> owedReports = new LinkedHashSet<>(0);
 
   /** Whether the run still follows the old lines, as far as {@link InputOrder} has seen. */
   boolean isOnTrack = true;
@@ -87,12 +87,13 @@ final class Transcript {
     storesLines = head.getPastLines() + head.getOldLines() > 0;
     newCalls = new LinkedHashSet<>(head.getNewCallsList());
     outputs.excused().addAll(head.getExcusedCallsList());
-    owedReports.addAll(head.getOwedReportsList());
+    order = new OutputOrder(head, outputs);
+    replyChannels = new ReplyChannels(head);
     past = new StoredLines(calls, secret, "past lines", head.getPastLines());
     old =
         new OldLines(
             new StoredLines(calls, secret, "old lines", head.getOldLines()),
-            head.getLateChannelsList(),
+            replyChannels,
             journal.length() < head.getEvents() ? cutAt(journal.length()) : null);
 
     // A replay writes its lines again, since a migration can change what a program reports.
@@ -104,6 +105,10 @@ final class Transcript {
 
   OldLines old() {
     return old;
+  }
+
+  ReplyChannels replyChannels() {
+    return replyChannels;
   }
 
   boolean isNew(ByteString call) {
@@ -137,15 +142,14 @@ final class Transcript {
 
   /**
    * Whether a new reply may be for a call or report, or have missed a timeout, that this run has
-   * not had.
+   * not had, or has had in another place.
    */
   boolean isBehindFor(Line reply) {
     // A tuple that no wait was open for would have gone to one that had timed out, as a spare one.
     boolean isSpare = head.getHadEnded() && reply.getKind() == Line.Kind.MATCH;
     return (!isSpare && old.toldTimeouts() > 0)
         || lacksATimeout()
-        || !owedReports.isEmpty()
-        || outputs.lacksACall();
+        || !order.isKept();
   }
 
   boolean hasCaughtUp() {
@@ -253,10 +257,50 @@ final class Transcript {
     }
   }
 
-  void reported(long change) {
-    owedReports.remove(outputs.reports());
-    outputs.reported(change);
-    owedReports.remove(outputs.reports());
+  /**
+   * The run makes an old call after other outputs than before. Returns whether that is its place
+   * from now on, as it is after a waiver, or if only a migration has changed the reports.
+   */
+  boolean moves() {
+    boolean isMigrated =
+        interpreter.ledger().isOnTrial() && !journal.hasGrown() && !head.hasMisplacedAt();
+    if (isMigrated || head.getOrderWaived() || hasANewWaiver()) {
+      return true;
+    }
+    if (!interpreter.isReplaying()) {
+      order.misplacedAt(journal.position());
+    }
+    return false;
+  }
+
+  /**
+   * Notes a wait that begins. If that puts the replies in doubt which have come since the rewind,
+   * it returns the last of them.
+   */
+  @Nullable Line begins(Branch waiter) {
+    if (!order.beginsOutOfPlace(waiter)
+        || interpreter.isReplaying()
+        || hasANewWaiver()
+        || !old.areAllHints()
+        || !order.lacksNothing()) {
+      return null;
+    }
+    order.misplacedAt(journal.position());
+    return past.reversed().stream()
+        .filter(it -> it.getEvent() >= head.getRewoundTo() && !it.getTold() && old.isReply(it))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A checkpoint has this branch at a wait. */
+  void restored(Branch waiter) {
+    var _ = order.beginsOutOfPlace(waiter);
+  }
+
+  void reported(Branch branch, long change) {
+    order.noteReports();
+    outputs.reported(branch, change);
+    order.noteReports();
     noteUnsent();
   }
 
@@ -318,29 +362,32 @@ final class Transcript {
       return;
     }
     isLive = true;
-    owedReports.remove(outputs.reports());
+    order.noteReports();
 
     if (!hasHead) {
       // An earlier release may have run it, which kept no transcript.
       head.setLacksOlderTimers(calls.unrepeatedFirings() > 0);
       hasHead = calls.hasUnusedTimers();
       var _ = noteTold();
-    } else if (calls.isWaived(keyOf("reply waiver", head.getWaivers()))) {
+    } else if (hasANewWaiver()) {
       head.setWaivers(head.getWaivers() + 1)
           .clearLostTimeouts()
           .clearLacksOlderTimers()
           .clearHeldAt();
       old.drop(old.size());
-      outputs.waive();
-      owedReports.clear();
+      order.waive();
     }
+  }
+
+  private boolean hasANewWaiver() {
+    return calls.isWaived(keyOf("reply waiver", head.getWaivers()));
   }
 
   /** An earlier release left only a memo on each channel where a wait had timed out. */
   void recallTimeoutsOn(ChannelId channel) {
     var memo = Keys.lasting(Keys.derive(secret, 0, "silence", channel.toByteString()));
     if (calls.answerTo(memo) != null && old.isEmpty()) {
-      old.lateChannels().add(Inputs.hashOf(channel));
+      replyChannels.timedOutOn(Inputs.hashOf(channel));
     }
   }
 
@@ -391,6 +438,8 @@ final class Transcript {
   }
 
   private void store() {
+    boolean awaitsAReply = interpreter.inputs().anyListens() && outputs.hash() != 0;
+    storesLines |= awaitsAReply || head.hasMisplacedAt();
     storesLines |= interpreter.inputs().anyListens() && !past.isEmpty();
     hasHead |= storesLines;
     if (!hasHead) {
@@ -406,14 +455,28 @@ final class Transcript {
       newCalls.clear();
       head.clearMissedAt();
     }
+    if (old.isEmpty() && firstAfterUnsent == Long.MAX_VALUE) {
+      noteWaits(awaitsAReply ? interpreter.tree().branches() : List.of());
+    }
     if (old.isEmpty() && !holdsANewReply()) {
       head.clearHeldAt().setWasListening(interpreter.inputs().anyListens());
     }
     head.clearNewCalls().addAllNewCalls(newCalls);
     head.clearExcusedCalls().addAllExcusedCalls(outputs.excused());
-    head.clearOwedReports().addAllOwedReports(owedReports);
-    head.clearLateChannels().addAllLateChannels(old.lateChannels());
+    order.store();
+    replyChannels.store();
     calls.updateMemo(keyOf("transcript", 0), head.build().toByteString());
+  }
+
+  private void noteWaits(Collection<Branch> branches) {
+    for (var branch : branches) {
+      if (branch.blockedOn != null && branch.waitingFor instanceof Wait.Matching it && it.blocking()) {
+        Inputs.channelsOf(it).forEach(replyChannels::waitsOn);
+      }
+    }
+    if (order.lacksNothing()) {
+      order.standsAt(branches);
+    }
   }
 
   /** Takes the lines from this event on out of the past, and returns them, the latest first. */
@@ -441,8 +504,8 @@ final class Transcript {
     if (head.getFullAt() >= event) {
       head.clearFullAt();
     }
-    head.setEvents(event);
-    owedReports.add(head.getShownReports());
+    head.setEvents(event).setRewoundTo(event);
+    order.cutAt(event);
     newCalls.clear();
     return cut;
   }

@@ -32,7 +32,6 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 944, failsWith = "the question that has the yes")
   void aReplyThatNoRunHasTakenGoesToNoAddedQuestion() {
     var run = start("asksMoreAtANewPrice", "");
     raiseThePrice();
@@ -56,7 +55,6 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1000, failsWith = "the question that has the yes")
   void aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
     var run = start("asksMoreAtANewPrice", "ann");
     cluster.put(REPLIES.at("ann"), YES);

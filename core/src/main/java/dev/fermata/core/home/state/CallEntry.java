@@ -201,6 +201,9 @@ final class CallEntry {
     if (call.hasBusinessKey()) {
       facts.setBusinessKey(call.getBusinessKey());
     }
+    if (call.hasSaid()) {
+      facts.setSaid(call.getSaid());
+    }
     if (call.hasRestsOn()) {
       facts.setRestsOn(call.getRestsOn());
     }
@@ -240,6 +243,9 @@ final class CallEntry {
     // A call that has succeeded is never sent again.
     if (facts.hasBusinessKey() && (answer == null || answer.getKind() != Answer.Kind.VALUE)) {
       stored.setBusinessKey(facts.getBusinessKey());
+    }
+    if (facts.hasSaid()) {
+      stored.setSaid(facts.getSaid());
     }
     if (facts.hasRestsOn()) {
       stored.setRestsOn(facts.getRestsOn());

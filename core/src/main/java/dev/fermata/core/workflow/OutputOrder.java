@@ -1,0 +1,130 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.journal.TranscriptHead;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whether a rewound run tells the outside what it has been told, in that order. The outside
+ * replies in the order in which it was really asked, and to the last thing that it has heard. So
+ * each old call and report, and each wait that was open at the rewind, must follow the very {@link
+ * Outputs} that it had followed.
+ *
+ * <p>Its state is part of the {@link Transcript}'s head.
+ */
+final class OutputOrder {
+  /** The upper half of a wait's number says what is awaited, and this half what had been said. */
+  private static final long SAID = 0xffff_ffffL;
+
+  private final TranscriptHead.Builder head;
+  private final Outputs outputs;
+
+  /** The sums of reports that earlier runs have shown, and that this one has not come to. */
+  private final Set<Long> owedReports;
+
+  private final NavigableSet<Long> owedWaits;
+
+  OutputOrder(TranscriptHead.Builder head, Outputs outputs) {
+    this.head = head;
+    this.outputs = outputs;
+    owedReports = new LinkedHashSet<>(head.getOwedReportsList());
+    owedWaits = new TreeSet<>(head.getOwedWaitsList());
+  }
+
+  static int saidBy(Branch branch) {
+    return Long.hashCode(branch.said());
+  }
+
+  boolean isKept() {
+    return !head.hasMisplacedAt() && lacksNothing();
+  }
+
+  boolean lacksNothing() {
+    noteReports();
+    return owedReports.isEmpty() && !outputs.lacksACall();
+  }
+
+  /** Must precede and follow each change of the run's reports. */
+  void noteReports() {
+    owedReports.remove(outputs.reports());
+  }
+
+  void misplacedAt(long event) {
+    if (!head.hasMisplacedAt()) {
+      head.setMisplacedAt(event);
+    }
+  }
+
+  /** Notes a wait that begins. Returns whether it would be an owed one, but for added outputs. */
+  boolean beginsOutOfPlace(Branch branch) {
+    if (owedWaits.isEmpty()) {
+      return false;
+    }
+    boolean isOutOfPlace = false;
+    for (long wait : waitsOf(branch)) {
+      isOutOfPlace |=
+          !owedWaits.remove(wait)
+              && !owedWaits.subSet(wait & ~SAID, true, wait | SAID, true).isEmpty();
+    }
+    return isOutOfPlace && outputs.hash() != head.getShownOutputs();
+  }
+
+  /** Notes where a run stands that has got further than all before it, if anybody listens. */
+  void standsAt(Iterable<Branch> branches) {
+    var open = new TreeSet<>(owedWaits);
+    branches.forEach(branch -> open.addAll(waitsOf(branch)));
+    head.clearOpenWaits().addAllOpenWaits(open);
+    if (owedWaits.isEmpty()) {
+      head.setShownOutputs(open.isEmpty() ? 0 : outputs.hash());
+    }
+  }
+
+  void cutAt(long event) {
+    owedReports.add(head.getShownReports());
+    owedWaits.addAll(head.getOpenWaitsList());
+    head.clearOrderWaived();
+    if (head.getMisplacedAt() > event) {
+      head.clearMisplacedAt();
+    }
+  }
+
+  void waive() {
+    outputs.waive();
+    owedReports.clear();
+    owedWaits.clear();
+    head.clearMisplacedAt().clearOpenWaits().setOrderWaived(true);
+  }
+
+  void store() {
+    head.clearOwedReports().addAllOwedReports(owedReports);
+    head.clearOwedWaits().addAllOwedWaits(owedWaits);
+  }
+
+  /** A branch that waits for another may get a reply through that, and is known by its place. */
+  private static Set<Long> waitsOf(Branch branch) {
+    var waits = new LinkedHashSet<Long>(2);
+    if (branch.waitingFor instanceof Wait.Matching match && Inputs.listens(match)) {
+      for (var want : match.wants()) {
+        if ((want.shared() || Mailroom.isMailbox(want)) && match.blocking()) {
+          waits.add(numberOf(want.digest(), branch));
+        }
+      }
+    } else if (awaitsABranch(branch.waitingFor)) {
+      waits.add(numberOf(Long.hashCode(branch.path), branch));
+    }
+    return waits;
+  }
+
+  private static boolean awaitsABranch(@Nullable Wait wait) {
+    return wait instanceof Wait.Joining || (wait instanceof Wait.Matching it && it.blocking());
+  }
+
+  private static long numberOf(int awaited, Branch branch) {
+    return (long) awaited << Integer.SIZE | (saidBy(branch) & SAID);
+  }
+}
