@@ -44,12 +44,12 @@ final class DecidedMembers {
     }
     if (committed.size() == hold.prepare().getMembersCount()) {
       observer.committed(hold, latest);
-      holds.release(hold, true);
+      holds.release(hold, latest);
       observer.released(hold, true);
       return;
     }
     var applied = shareOf(committed);
-    holds.divide(hold, applied, shareOf(undecided));
+    holds.divide(hold, applied, latest, shareOf(undecided));
     if (applied != null) {
       observer.committed(applied, latest);
       observer.releasedShare(applied, true);

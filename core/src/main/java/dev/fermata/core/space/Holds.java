@@ -214,20 +214,20 @@ public final class Holds {
   }
 
   /** Drops a hold, and applies its changes if it has committed. */
-  void release(Hold hold, boolean committed) {
+  void release(Hold hold, @Nullable Position committedAt) {
     byNumber.remove(hold.number());
-    vacate(hold, committed);
+    vacate(hold, committedAt);
   }
 
   /**
    * Replaces a combined hold by that of its undecided members, and applies those that have
    * committed. The rest keeps its number, and so its place before the readers that wait for it.
    */
-  void divide(Hold combined, @Nullable Hold committed, @Nullable Hold undecided) {
-    vacate(combined, false);
+  void divide(Hold combined, @Nullable Hold committed, Position at, @Nullable Hold undecided) {
+    vacate(combined, null);
     if (committed != null) {
       add(committed);
-      vacate(committed, true);
+      vacate(committed, at);
     }
     if (undecided == null) {
       byNumber.remove(combined.number());
@@ -240,7 +240,7 @@ public final class Holds {
   }
 
   /** Drops all of a hold but its place in the order of numbers. */
-  private void vacate(Hold hold, boolean committed) {
+  private void vacate(Hold hold, @Nullable Position committedAt) {
     var ofHome = of(hold.attempt().getHome()).holds;
     hold.forEachAttempt(
         it -> invariant(ofHome.remove(it) != null, "the hold of attempt %s is released twice", it));
@@ -252,9 +252,9 @@ public final class Holds {
       store.delete(keyOf(Tables.PROGRESS, hold.attempt()));
     }
     for (var channelPart : hold.channelParts()) {
-      release(hold, channelPart, committed);
-      if (committed) {
-        apply(channelPart);
+      release(hold, channelPart, committedAt != null);
+      if (committedAt != null) {
+        apply(channelPart, committedAt);
       }
     }
   }
@@ -267,10 +267,10 @@ public final class Holds {
     }
   }
 
-  private void apply(ChannelPart channelPart) {
+  private void apply(ChannelPart channelPart, Position at) {
     channelPart
         .changes()
-        .forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount()));
+        .forEach(it -> channels.change(channelPart.channel(), it.tuple(), it.amount(), at));
   }
 
   /** Null unless the attempt has committed and is being applied a slice at a time. */
@@ -298,8 +298,8 @@ public final class Holds {
             maxPuts,
             whole -> release(hold, whole, true),
             (held, puts) -> on(held.channel()).commitFirst(held, puts));
-    slice.forEach(this::apply);
     var progress = requireNonNull(committing.get(hold.attempt()));
+    slice.forEach(it -> apply(it, progress.getPosition()));
     int applied = progress.getAppliedPuts() + unconditionalPuts(slice);
     record(progress.toBuilder().setAppliedPuts(applied).build());
     return slice;

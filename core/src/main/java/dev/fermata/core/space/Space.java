@@ -127,7 +127,8 @@ public final class Space {
    */
   public void dropAttempts() {
     for (var hold : holds.upTo(Long.MAX_VALUE)) {
-      release(hold, holds.progressOf(hold.attempt()) != null);
+      var progress = holds.progressOf(hold.attempt());
+      release(hold, progress == null ? null : progress.getPosition());
     }
     settled.clear();
     recent.clear();
@@ -203,7 +204,7 @@ public final class Space {
       } else if (decision.hasPosition()) {
         commit(hold, decision.getPosition(), maxPuts, shardTime);
       } else {
-        release(hold, false);
+        release(hold, null);
       }
     }
     combined.forEach((_, members) -> members.apply(holds, recent, observer, shardTime));
@@ -225,7 +226,7 @@ public final class Space {
       recent.add(
           position, workflowOf(hold), 0, hold.prepare().getPart().getDeltasList(), shardTime);
       observer.committed(hold, position);
-      release(hold, true);
+      release(hold, position);
     }
   }
 
@@ -242,7 +243,7 @@ public final class Space {
     var rest = hold.channelParts();
     if (rest.isEmpty() || !rest.getLast().isUnconditional()) {
       recent.add(progress.getPosition(), workflowOf(hold), number + 1, deltasOf(rest), shardTime);
-      release(hold, true);
+      release(hold, progress.getPosition());
     }
     return Verdict.SETTLED;
   }
@@ -255,8 +256,8 @@ public final class Space {
     return channelParts.stream().flatMap(ChannelPart::deltas).toList();
   }
 
-  private void release(Hold hold, boolean committed) {
-    holds.release(hold, committed);
-    observer.released(hold, committed);
+  private void release(Hold hold, @Nullable Position committedAt) {
+    holds.release(hold, committedAt);
+    observer.released(hold, committedAt != null);
   }
 }

@@ -30,7 +30,7 @@ final class AppendPieces {
       return List.of(whole);
     }
     var progress = whole.getProgress();
-    var blank = Progress.newBuilder();
+    var blank = Progress.newBuilder().setTimersMayStop(progress.getTimersMayStop());
     if (progress.hasSnapshot()) {
       blank.setSnapshot(progress.getSnapshot());
     }

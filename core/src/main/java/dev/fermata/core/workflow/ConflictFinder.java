@@ -39,6 +39,15 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
     return interpreter.transcript().holdsAReply() ? without(Conflicts.nextActOf(sender)) : null;
   }
 
+  @Nullable Found beforeAsking() {
+    var asker = calls.hasMemos() ? calls.firstSender(interpreter.forgotten()::has) : null;
+    return asker == null
+        ? null
+        : new Found(
+            Conflicts.overAForgottenQuestion(asker),
+            List.of(interpreter.forgotten().askForWaiver()));
+  }
+
   /** A run may abort, unless that may be for want of a reply which it has not been given yet. */
   @Nullable Found beforeAborting() {
     return interpreter.transcript().mayHaveMissedAReply() ? without("abort") : null;

@@ -91,8 +91,19 @@ public final class Conflicts {
             ? "An earlier run had got %s, but this one has had other calls, reports or waits (%s)."
                 .formatted(reply, where)
             : ("It would get %s, but lacks a call, report or timeout of an earlier run, or has"
- + " added one before that run's last wait (%s).")
+                    + " added one before that run's last wait (%s).")
                 .formatted(reply, where));
+  }
+
+  static Stop overAForgottenQuestion(Branch asker) {
+    return new Stop(
+        REASON,
+        """
+        It would ask %s (%s), which an earlier run may have asked. Rewinds have cut off so much \
+        since then that the answer is no longer kept.
+        Nothing was committed. Resume the workflow with --waive to ask such questions anew, or cancel it."""
+            .formatted(
+                Descriptions.textOf(Descriptions.label(asker.awaitedCall())), asker.location()));
   }
 
   private static Stop overAReply(String what) {

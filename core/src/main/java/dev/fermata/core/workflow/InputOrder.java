@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Line;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,10 @@ final class InputOrder {
   private final Transcript transcript;
   private final OldLines old;
   private final Inputs inputs;
+  private final Arrivals arrivals;
 
-  InputOrder(Interpreter interpreter, KnownCalls calls) {
+  InputOrder(Interpreter interpreter, KnownCalls calls, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.interpreter = interpreter;
     this.calls = calls;
     transcript = interpreter.transcript();
@@ -55,7 +58,7 @@ final class InputOrder {
    *
    * @param polls whether matches that do not wait have kept all others waiting for long enough
    */
-  @Nullable Turn next(boolean polls) {
+  @Nullable Turn next(boolean polls) throws PageWanted {
     while (!old.isEmpty() && old.get(0).getKind() == Line.Kind.NOTE) {
       old.drop(1);
     }
@@ -91,17 +94,27 @@ final class InputOrder {
   }
 
   /** The run is not at the next line. It may get there yet, or may skip it if it is a hint. */
-  private @Nullable Turn toGetPast(Line first) {
+  private @Nullable Turn toGetPast(Line first) throws PageWanted {
     int place = calls.placeOf(first.getCall());
     var takeover = interpreter.ledger().nextTakeover(place > 0 ? place : Integer.MAX_VALUE);
     if (takeover != null) {
       return new Turn.ToRekey(takeover);
     }
     var reader = listener(it -> !old.hasAMatchOf(it.waitName) && !yieldsToMail(it));
-    if (reader != null) {
-      return reader;
+    if (reader == null) {
+      return toSkipHints();
     }
+    // Hints that the run never comes to must not favour all later reads.
+    return transcript.hasCaughtUp() && old.find(this::isWithinReach) < 0 ? null : reader;
+  }
 
+  private boolean isWithinReach(Line hint) {
+    return hint.getKind() == Line.Kind.MATCH
+        ? inputs.waiterFor(hint) != null
+        : calls.isAwaited(hint.getCall()) || interpreter.ledger().hasTakeovers();
+  }
+
+  private @Nullable Turn toSkipHints() throws PageWanted {
     boolean skipsAnAnswer = false;
     for (int i = 0; i < old.size(); i++) {
       if (i > OldLines.MAX_SKIPPED) {
@@ -114,7 +127,7 @@ final class InputOrder {
         return news();
       }
 
-      takeover = interpreter.ledger().nextTakeover(calls.placeOf(line.getCall()));
+      var takeover = interpreter.ledger().nextTakeover(calls.placeOf(line.getCall()));
       var turn = takeover == null ? toRepeat(line) : new Turn.ToRekey(takeover);
       if (turn != null) {
         return turn;
@@ -127,7 +140,7 @@ final class InputOrder {
   }
 
   /** Returns null if the run is not at this line. */
-  private @Nullable Turn toRepeat(Line line) {
+  private @Nullable Turn toRepeat(Line line) throws PageWanted {
     return switch (line.getKind()) {
       case ANSWER -> toAnswer(line);
       case TIMER -> toFire(line);
@@ -149,7 +162,7 @@ final class InputOrder {
     return caller != null && calls.isDeliverable(line.getCall()) ? new Turn.ToAnswer(caller) : null;
   }
 
-  private @Nullable Turn toFire(Line line) {
+  private @Nullable Turn toFire(Line line) throws PageWanted {
     var sleeper = inputs.waiterFor(line);
     boolean isSame = sleeper != null && inputs.repeats(line, sleeper);
     if (sleeper == null || (!isSame && old.hasReplies())) {
@@ -189,7 +202,7 @@ final class InputOrder {
   }
 
   /** Lets in new replies, timers, new answers and revivals, and holds back the rest. */
-  private Turn news() {
+  private Turn news() throws PageWanted {
     Predicate<KnownCall> passes = it -> it.isTimer() || it.isGivenUp() || transcript.isNew(it.key);
     transcript.isOnTrack = false;
     var answered = calls.deliverable().first(passes);
@@ -203,8 +216,14 @@ final class InputOrder {
     return takeover == null ? Turn.NOBODY : new Turn.ToRekey(takeover);
   }
 
-  private @Nullable Turn newReply(int beforePlace) {
+  private @Nullable Turn newReply(int beforePlace) throws PageWanted {
     var turn = message(it -> !old.has(it.getCall()) && calls.placeOf(it.getCall()) < beforePlace);
+    var message = turn instanceof Turn.ToReceive(var it) ? it : null;
+    var reader =
+        message == null || message.hasCameAt() ? arrivals.firstBefore(message, true) : null;
+    if (reader != null) {
+      return new Turn.ToRead(reader, null);
+    }
     return turn == null ? listener(_ -> true) : turn;
   }
 

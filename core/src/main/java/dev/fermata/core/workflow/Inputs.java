@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Describes a run's inputs as the lines of a {@link Transcript}, and compares the run with lines.
  */
 final class Inputs {
-  record Saved(long looks, boolean hasReadTheClock) {}
+  record Saved(long looks, boolean hasReadTheClock, long lastReading) {}
 
   private final Interpreter interpreter;
 
@@ -25,6 +25,7 @@ final class Inputs {
   long looks;
 
   boolean hasReadTheClock;
+  long lastReading;
 
   /** A sum over the branches that wait for a tuple or a message. */
   private long listeners;
@@ -98,6 +99,11 @@ final class Inputs {
     return anyListens() || (timers > 0 && hasReadTheClock);
   }
 
+  /** Whether it has timers that neither race a reply nor can stand for a time of day. */
+  boolean hasOnlyLooseTimers() {
+    return timers > 0 && !isInARace();
+  }
+
   boolean anyListens() {
     return listeners != 0;
   }
@@ -135,7 +141,7 @@ final class Inputs {
         long own = channels.staged(want.channel(), tuple) + channels.taken(want.channel(), tuple);
         picked.setTaken(Math.max(0, pick.getCopies() - own));
         picked.setLeft(pick.getSeen() - pick.getCopies());
-      } else if (interpreter.outputs().hash() != 0) {
+      } else if (interpreter.outputs().hash() != 0 && namesTheWorkflow(want.pattern())) {
         picked.setHeard(channels.staged(want.channel(), tuple) < pick.getCopies());
       }
       if (want.takes() || picked.getHeard()) {
@@ -174,12 +180,13 @@ final class Inputs {
   }
 
   Saved save() {
-    return new Saved(looks, hasReadTheClock);
+    return new Saved(looks, hasReadTheClock, lastReading);
   }
 
   void restore(Saved saved) {
     looks = saved.looks();
     hasReadTheClock = saved.hasReadTheClock();
+    lastReading = saved.lastReading();
   }
 
   /** Ranks the branches whose waits have one name. It is negative if this cannot be the one. */

@@ -42,6 +42,10 @@ final class Keys {
     return key.substring(0, KEY_BYTES - LASTING.size()).concat(LASTING);
   }
 
+  static ByteString lasting(ByteString secret, String purpose, int number) {
+    return lasting(derive(secret, number, purpose, ByteString.EMPTY));
+  }
+
   static boolean isLasting(ByteString key) {
     // Every answer comes by here, and endsWith would allocate.
     int from = key.size() - LASTING.size();

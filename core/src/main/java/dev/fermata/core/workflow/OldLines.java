@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.journal.Line;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -174,7 +173,8 @@ final class OldLines {
       return cut;
     }
     var taken = new HashMap<Long, Long>();
-    cut.forEach(line -> line.getPicksList().forEach(it -> add(taken, it.getTuple(), it.getTaken())));
+    cut.forEach(
+        line -> line.getPicksList().forEach(it -> add(taken, it.getTuple(), it.getTaken())));
     var missed = cut.getLast().getMissedList();
     Predicate<Line.Pick> isSpare =
         it -> missed.contains(it.getChannel()) && !taken.containsKey(it.getTuple());

@@ -1,13 +1,10 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.journal.TranscriptHead;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds whether a rewound run tells the outside what it has been told, in that order. The outside
@@ -49,6 +46,10 @@ final class OutputOrder {
     return owedReports.isEmpty() && !outputs.lacksACall();
   }
 
+  boolean owesAListener() {
+    return owedWaits.ceiling(0L) != null;
+  }
+
   /** Must precede and follow each change of the run's reports. */
   void noteReports() {
     owedReports.remove(outputs.reports());
@@ -76,7 +77,7 @@ final class OutputOrder {
 
   /** Notes where a run stands that has got further than all before it, if anybody listens. */
   void standsAt(Iterable<Branch> branches) {
-    var open = new TreeSet<>(owedWaits);
+    var open = new TreeSet<>(owedWaits.tailSet(0L));
     branches.forEach(branch -> open.addAll(waitsOf(branch)));
     head.clearOpenWaits().addAllOpenWaits(open);
     if (owedWaits.isEmpty()) {
@@ -86,6 +87,7 @@ final class OutputOrder {
 
   void cutAt(long event) {
     owedReports.add(head.getShownReports());
+    owedWaits.clear();
     owedWaits.addAll(head.getOpenWaitsList());
     head.clearOrderWaived();
     if (head.getMisplacedAt() > event) {
@@ -105,23 +107,21 @@ final class OutputOrder {
     head.clearOwedWaits().addAllOwedWaits(owedWaits);
   }
 
-  /** A branch that waits for another may get a reply through that, and is known by its place. */
+  /** A branch that waits for another may get a reply through that. Its number is negative. */
   private static Set<Long> waitsOf(Branch branch) {
     var waits = new LinkedHashSet<Long>(2);
-    if (branch.waitingFor instanceof Wait.Matching match && Inputs.listens(match)) {
+    if (branch.waitingFor instanceof Wait.Matching match && match.blocking()) {
       for (var want : match.wants()) {
-        if ((want.shared() || Mailroom.isMailbox(want)) && match.blocking()) {
-          waits.add(numberOf(want.digest(), branch));
+        if (want.shared() || Mailroom.isMailbox(want)) {
+          waits.add(numberOf(want.digest(), branch) & Long.MAX_VALUE);
+        } else if (!Inputs.listens(match)) {
+          waits.add(numberOf(want.digest(), branch) | Long.MIN_VALUE);
         }
       }
-    } else if (awaitsABranch(branch.waitingFor)) {
-      waits.add(numberOf(Long.hashCode(branch.path), branch));
+    } else if (branch.waitingFor instanceof Wait.Joining it && !it.members().isEmpty()) {
+      waits.add(numberOf(Long.hashCode(it.members().getFirst().path), branch) | Long.MIN_VALUE);
     }
     return waits;
-  }
-
-  private static boolean awaitsABranch(@Nullable Wait wait) {
-    return wait instanceof Wait.Joining || (wait instanceof Wait.Matching it && it.blocking());
   }
 
   private static long numberOf(int awaited, Branch branch) {

@@ -134,6 +134,8 @@ final class Pasts {
 
   private Past merged(Past own, Past other) {
     return new Past(
-        Keys.mix(own.hash(), other.hash()), calls.later(own.latestDeed(), other.latestDeed()), own.said() + other.said());
+        Keys.mix(own.hash(), other.hash()),
+        calls.later(own.latestDeed(), other.latestDeed()),
+        own.said() + other.said());
   }
 }

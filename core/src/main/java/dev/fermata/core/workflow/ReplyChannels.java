@@ -8,8 +8,8 @@ import java.util.Set;
 
 /**
  * The channels whose tuples may be replies, though no pattern says so: those on which a rewind has
- * undone a timeout, and those on which a match has had to wait after an output. The latter hold
- * jobs or stock if such a tuple has since gone to somebody else.
+ * undone a timeout, and those on which a take has had to wait after an output. The latter hold jobs
+ * or stock if such a tuple has since gone to somebody else.
  *
  * <p>Invariant: it does not change while there are {@link OldLines}, which count their replies.
  */

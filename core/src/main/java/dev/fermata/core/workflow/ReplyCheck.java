@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The rule of replies. Every input passes here before it takes effect, whoever has chosen it, and
  * so gets its line in the {@link Transcript}.
  *
- * <p>A <em>reply</em> is a message, or a committed tuple that a wait takes or reads if its pattern names the
- * workflow or its channel is among the {@link ReplyChannels}. All other tuples are data.
+ * <p>A <em>reply</em> is a message, a committed tuple that a wait gets by a pattern that names the
+ * workflow, or one that it takes from the {@link ReplyChannels}. All other tuples are data.
  *
  * <p>Invariant: without a waiver, a reply reaches only a run that has repeated all calls, reports,
  * timers and replies that came before it. An old reply goes to the wait that it had.
@@ -64,7 +64,7 @@ final class ReplyCheck {
     } else if (old.has(call.getCall())) {
       return repeatOrDepart(old.find(it -> it.getCall().equals(call.getCall())), line, branch);
     }
-    return add(line);
+    return (!Outputs.mayAsk(call) || mayBeNew(line, branch)) && add(line);
   }
 
   boolean admits(Answer message) {
@@ -99,6 +99,8 @@ final class ReplyCheck {
     }
     if (earlier != null) {
       return repeat(index, line);
+    } else if (!mayBeNew(line, branch)) {
+      return false;
     }
     transcript.listen();
     return add(line);
@@ -127,10 +129,19 @@ final class ReplyCheck {
     if (old.isReply(line) && transcript.isBehindFor(line)) {
       doubt = new Doubt(line, false, waiter);
       return false;
+    } else if (!mayBeNew(line, waiter)) {
+      return false;
     }
     transcript.depart();
     transcript.listen();
     return add(line);
+  }
+
+  private boolean mayBeNew(Line line, @Nullable Branch waiter) {
+    if (transcript.clock().holdsInputsBack()) {
+      doubt = new Doubt(line, false, waiter);
+    }
+    return doubt == null;
   }
 
   /**
@@ -176,7 +187,10 @@ final class ReplyCheck {
     }
     // What is taken before any output, or is left over at the end, answers no open question.
     return !old.losesAReplyTo(line)
-        && (line.getPicksList().stream().allMatch(it -> it.getTaken() == 0) || line.getOutputs() == 0 || transcript.hadEnded() || !transcript.isBehindFor(line));
+        && (line.getPicksList().stream().allMatch(it -> it.getTaken() == 0)
+            || line.getOutputs() == 0
+            || transcript.hadEnded()
+            || !transcript.isBehindFor(line));
   }
 
   private Line lineOf(Branch branch, Wait.Matching match, Finding finding) {

@@ -2,8 +2,10 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.Line;
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
@@ -48,6 +50,22 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
       branch.hasPassedOver = true;
       branch.blockedOn = List.of();
     }
+  }
+
+  /** When the last of the tuples came that the match would get. The branch learns nothing. */
+  @Nullable Position arrival(boolean onlyNew) throws PageWanted {
+    var finding = onlyNew ? newTuples() : anyTuples();
+    if (finding == null) {
+      return null;
+    }
+    var latest = Position.getDefaultInstance();
+    for (var pick : finding.getPicksList()) {
+      var want = match.wants().get(pick.getWant());
+      if (want.shared()) {
+        latest = SerialOrder.later(latest, channels().pageCache().cameAt(want, pick));
+      }
+    }
+    return latest;
   }
 
   /** Finds what the line says, if that is still to be had. */
@@ -100,6 +118,7 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private @Nullable Finding unlessBlocked(Finding finding, Withheld withheld) throws PageWanted {
+    branch.hasWaited |= match.isBlockedBy(finding);
     if (finding.getReserved() && match.blocking() && interpreter.reservations().isWorthWaiting()) {
       branch.blockedOn = channels().blockedOnReserved(match.wants(), fit);
       branch.hasPassedOver = false;

@@ -74,6 +74,6 @@ final class StoredLines extends AbstractList<Line> {
   }
 
   private ByteString keyOf(int firstLine) {
-    return Keys.lasting(Keys.derive(secret, firstLine, name, ByteString.EMPTY));
+    return Keys.lasting(secret, name, firstLine);
   }
 }

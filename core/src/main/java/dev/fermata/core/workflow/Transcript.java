@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
@@ -12,6 +11,7 @@ import dev.fermata.core.schema.journal.Line;
 import dev.fermata.core.schema.journal.TranscriptHead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,8 +34,6 @@ final class Transcript {
    * The most lines and picks. After a rewind of a longer transcript, each new reply is in doubt.
    */
   static final int MAX_SIZE = 60_000;
-
-  private static final int MAX_OVERDUE_WAITS = 256;
 
   private final Interpreter interpreter;
   private final KnownCalls calls;
@@ -111,6 +109,20 @@ final class Transcript {
     return replyChannels;
   }
 
+  ClockReadings clock() {
+    return new ClockReadings(interpreter, calls, journal, head);
+  }
+
+  /** Whether a departure would put a reply in doubt, now or when one comes. */
+  boolean hasMoreToRepeat() {
+    return holdsAReply() || owesAListener() || (old.toldTimeouts() > 0 && !head.getHadEnded());
+  }
+
+  /** Whether an earlier run was waiting for a tuple or a message where this one has not yet. */
+  boolean owesAListener() {
+    return order.owesAListener();
+  }
+
   boolean isNew(ByteString call) {
     return newCalls.contains(Keys.number(call));
   }
@@ -147,9 +159,7 @@ final class Transcript {
   boolean isBehindFor(Line reply) {
     // A tuple that no wait was open for would have gone to one that had timed out, as a spare one.
     boolean isSpare = head.getHadEnded() && reply.getKind() == Line.Kind.MATCH;
-    return (!isSpare && old.toldTimeouts() > 0)
-        || lacksATimeout()
-        || !order.isKept();
+    return (!isSpare && old.toldTimeouts() > 0) || lacksATimeout() || !order.isKept();
   }
 
   boolean hasCaughtUp() {
@@ -214,14 +224,15 @@ final class Transcript {
   }
 
   /**
-   * Whether a timed wait that has no time left is to wait all the same. Its deadline may have
-   * passed only since an earlier run got what came in time. The decision is an event.
+   * Whether a timed wait that has no time left is to wait all the same, as it does if its deadline
+   * may stem from the clock. It then times out as it would have with time left, and so keeps its
+   * place among the replies. The decision is an event.
    */
-  boolean prolongs(Branch branch, Wait.Matching overdue) {
+  boolean prolongs(Branch branch) {
     var recorded = journal.expected();
     boolean prolongs =
         recorded == null
-            ? hadTimeFor(branch, overdue)
+            ? interpreter.inputs().hasReadTheClock
             : recorded.getVerb() == Event.Verb.RENAME
                 && recorded.getBranch() == branch.number()
                 && recorded.getName().isEmpty();
@@ -229,17 +240,6 @@ final class Transcript {
       journal.record(branch, Event.Verb.RENAME, 0, "", Event.getDefaultInstance());
     }
     return prolongs;
-  }
-
-  private boolean hadTimeFor(Branch branch, Wait.Matching overdue) {
-    long wait = Keys.mix(Inputs.nameOf(overdue) + branch.lastCall, outputs.hash());
-    if (!interpreter.inputs().hasReadTheClock || head.getOverdueWaitsList().contains(wait)) {
-      return false;
-    }
-    if (old.isEmpty() && head.getOverdueWaitsCount() < MAX_OVERDUE_WAITS) {
-      head.addOverdueWaits(wait);
-    }
-    return !old.isEmpty();
   }
 
   /** The run goes another way, so it forgets the old lines. */
@@ -463,6 +463,9 @@ final class Transcript {
     }
     head.clearNewCalls().addAllNewCalls(newCalls);
     head.clearExcusedCalls().addAllExcusedCalls(outputs.excused());
+    if (!hasMoreToRepeat()) {
+      clock().forget();
+    }
     order.store();
     replyChannels.store();
     calls.updateMemo(keyOf("transcript", 0), head.build().toByteString());
@@ -470,8 +473,12 @@ final class Transcript {
 
   private void noteWaits(Collection<Branch> branches) {
     for (var branch : branches) {
-      if (branch.blockedOn != null && branch.waitingFor instanceof Wait.Matching it && it.blocking()) {
-        Inputs.channelsOf(it).forEach(replyChannels::waitsOn);
+      if (branch.blockedOn != null
+          && branch.waitingFor instanceof Wait.Matching it
+          && it.blocking()) {
+        it.wants().stream()
+            .filter(want -> want.shared() && want.takes())
+            .forEach(want -> replyChannels.waitsOn(Inputs.hashOf(want.channel())));
       }
     }
     if (order.lacksNothing()) {
@@ -506,6 +513,7 @@ final class Transcript {
     }
     head.setEvents(event).setRewoundTo(event);
     order.cutAt(event);
+    clock().cutAt(event);
     newCalls.clear();
     return cut;
   }
@@ -569,14 +577,15 @@ final class Transcript {
   }
 
   private void write(Line line, boolean isTold) {
-    // Only its own turning false cuts off the first event, so data there needs no line.
-    if (journal.position() > 0 || line.getKind() != Line.Kind.MATCH || old.isReply(line)) {
-      append(line.toBuilder().setEvent(journal.position()).setTold(isTold).build());
-    }
+    append(line.toBuilder().setEvent(journal.position()).setTold(isTold).build());
   }
 
   private void append(Line line) {
-    storesLines |= line.getKind() != Line.Kind.ANSWER || interpreter.inputs().isInARace();
+    // Nothing can overtake data in the first event, and the call table has the order of answers.
+    boolean isFirstData =
+        line.getEvent() == 0 && line.getKind() == Line.Kind.MATCH && !old.isReply(line);
+    storesLines |=
+        !isFirstData && (line.getKind() != Line.Kind.ANSWER || interpreter.inputs().isInARace());
     if (head.hasFullAt() && head.getFullAt() <= line.getEvent()) {
       return;
     }
@@ -595,6 +604,6 @@ final class Transcript {
   }
 
   private ByteString keyOf(String purpose, int number) {
-    return Keys.lasting(Keys.derive(secret, number, purpose, ByteString.EMPTY));
+    return Keys.lasting(secret, purpose, number);
   }
 }

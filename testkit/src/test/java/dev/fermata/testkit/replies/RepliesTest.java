@@ -68,6 +68,8 @@ class RepliesTest {
     reply("stop");
     cluster.put(OFFERS.at(run.id()), new Text("tea"));
     run.waive();
+    Outcomes.assertDoubtsAReply(run); // It may be a reply to the old mail.
+    run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("withdrawn");
   }

@@ -30,20 +30,6 @@ final class Ambiguities {
     flow.sleep(Duration.ofMinutes(2));
   }
 
-  /** A new price pauses it, while its race is open. */
-  @Workflow
-  static String racesBesideAConflict(Flow flow, Text unused) {
-    var racers =
-        flow.forkEach(
-            List.of("tuple", "message"),
-            (branch, kind) -> {
-              branch.await(kind.equals("tuple") ? REPLIES.at(flow.id()).take() : BUYER.next());
-              return kind;
-            });
-    flow.call(MAIL, new Text("at " + flow.read(PRICES).cents()));
-    return racers.first(1).getFirst();
-  }
-
   /** Returns the question whose wait has got a reply. Its input is the key of their channel. */
   @Workflow
   static String asksMoreAtANewPrice(Flow flow, Text key) {

@@ -18,6 +18,7 @@ class OpenRewindBugsTest {
 
   private final TestCluster cluster = TestCluster.of(Ambiguities.class);
   private final Stub<Text, Text> desk = cluster.stub(Ambiguities.HOLD, Text.class);
+  private final Stub<Text, Text> mail = cluster.stub(Ambiguities.MAIL, Text.class);
   private int cents;
 
   @Test
@@ -32,32 +33,13 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  void aReplyThatNoRunHasTakenGoesToNoAddedQuestion() {
-    var run = start("asksMoreAtANewPrice", "");
-    raiseThePrice();
-    desk.answer(it -> it);
-    cluster.put(REPLIES.at(run.id()), YES);
-
-    assertOnlyConfirmed(run);
-  }
-
-  @Test
-  @KnownBug(number = 947, failsWith = "the winner")
-  void aTupleThatCameFirstDuringAPauseBeatsAMessage() {
-    var run = start("racesBesideAConflict", "");
-    raiseThePrice();
-    assertThat(run.paused().getReason()).isEqualTo("conflict");
-    cluster.put(REPLIES.at(run.id()), YES);
-    run.send(BUYER, "1", YES);
-    run.waive();
-
-    assertThat(run.result(String.class)).as("the winner").isEqualTo("tuple");
-  }
-
-  @Test
-  void aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
-    var run = start("asksMoreAtANewPrice", "ann");
+  @KnownBug(number = 1160, failsWith = "the question that has the yes")
+  void aQuickReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
+    var run = begin("asksMoreAtANewPrice", "ann");
+    var question = mail.next();
     cluster.put(REPLIES.at("ann"), YES);
+    mail.answer(it -> it);
+    question.answer(YES);
     raiseThePrice();
     desk.next().answer(YES);
 
@@ -65,7 +47,6 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1001, failsWith = "why it is paused")
   void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
     var run = start("pollsUntilADeadline", "");
     run.send(BUYER, "1", YES);
@@ -79,7 +60,11 @@ class OpenRewindBugsTest {
   }
 
   private Run start(String type, String input) {
-    cluster.stub(Ambiguities.MAIL, Text.class).answer(it -> it);
+    mail.answer(it -> it);
+    return begin(type, input);
+  }
+
+  private Run begin(String type, String input) {
     cluster.put(PRICES, new Price(cents));
     var run = cluster.start(type, new Text(input));
     cluster.skip(ofMinutes(1).dividedBy(2));

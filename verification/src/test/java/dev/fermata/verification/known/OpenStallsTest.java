@@ -14,7 +14,6 @@ class OpenStallsTest {
   private Amount wanted = new Amount(1);
 
   @Test
-  @KnownBug(number = 1122, failsWith = "the outcome of the race")
   void aPauseThatTheClusterHasMadeUsesUpNoDeadline() {
     cluster.stub(Stalls.PAY, Amount.class).answer(it -> it);
     cluster.stub(Stalls.APPROVE, Amount.class).answer(it -> it);

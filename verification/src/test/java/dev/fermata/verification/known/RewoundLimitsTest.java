@@ -59,10 +59,9 @@ class RewoundLimitsTest {
   }
 
   @Test
-  @KnownBug(number = 1002, failsWith = "how often it is asked")
   void aQuestionIsAskedOnceHoweverMuchIsCutOff() {
     var rates = cluster.stub(Batches.RATE, Text.class).answer(_ -> new Text("old"));
-    var _ = start("coolsOff", new Size(8, 0), LARGE, "rate");
+    var run = start("coolsOff", new Size(8, 0), LARGE, "rate");
     var settings = List.of("rate", "v1", "v2", "v3", "rate");
     for (int i = 1; i < settings.size(); i++) {
       change(boss.next(), settings.get(i - 1), settings.get(i));
@@ -70,6 +69,9 @@ class RewoundLimitsTest {
     cluster.skip(Duration.ofMinutes(59));
 
     assertThat(rates.requests()).as("how often it is asked").hasSize(1);
+    assertThat(run.paused().getDetail()).contains("the answer is no longer kept");
+    run.resume();
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
   }
 
   @Test
@@ -82,6 +84,8 @@ class RewoundLimitsTest {
     change(boss.next(), "v1", "v2");
     change(boss.next(), "v2", "v3");
     change(boss.next(), "v3", "rate");
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    run.waive();
     cluster.skip(Duration.ofMinutes(59));
 
     assertThat(rates.requests()).hasSize(2);

@@ -104,10 +104,8 @@ class ReplyDuringARewindTest {
   }
 
   @Test
-  void aLoopThatRunsOutOfTimeGetsItsTupleByAWaiver() {
+  void aLoopThatRunsOutOfTimeStillGetsItsTuple() {
     var run = replied("polls", new Polling(20, true, false));
-    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
-    run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
@@ -116,7 +114,7 @@ class ReplyDuringARewindTest {
   void noDeedTellsOfATimeoutThatPassedOverTheReply() {
     var run = replied("polls", new Polling(20, true, true));
 
-    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    assertThat(run.result(String.class)).isEqualTo("yes");
     assertThat(mail.requests()).doesNotContain(new Text("none"));
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnswerIntake {
   private final WorkflowTable workflows;
-  private final HomeLog homeLog;
+  private final StampingLog homeLog;
   private final WorkflowScheduler scheduler;
   private final ReplyCheck replyCheck;
 
@@ -39,7 +39,7 @@ final class AnswerIntake {
 
   AnswerIntake(
       WorkflowTable workflows,
-      HomeLog homeLog,
+      StampingLog homeLog,
       WorkflowScheduler scheduler,
       ReplyCheck replyCheck) {
     this.replyCheck = replyCheck;
@@ -138,6 +138,7 @@ final class AnswerIntake {
 
   void close() {
     closed = true;
+    homeLog.close();
   }
 
   private void recordPost(Input post, Consumer<HomeResponse> reply) {
@@ -153,8 +154,12 @@ final class AnswerIntake {
   }
 
   private void record(Input input, Consumer<HomeResponse> reply) {
+    homeLog.stamp(HomeCommand.newBuilder().setInput(input).build(), it -> recordStamped(it, reply));
+  }
+
+  private void recordStamped(HomeCommand command, Consumer<HomeResponse> reply) {
+    var input = command.getInput();
     var workflow = workflows.find(input.getWorkflow());
-    var command = HomeCommand.newBuilder().setInput(input).build();
     var likely = workflow == null ? List.<Answer>of() : likelyToBeRecorded(workflow, input);
     propose(command, workflow, likely, reply);
   }

@@ -495,7 +495,7 @@ public final class Home {
     if (command.getVoterIsLive()) {
       workflow.calls().renewVoteTimeout(time);
     }
-    workflow.expire(command.hasExpireUntil() ? command.getExpireUntil() : time);
+    workflow.expire(command, command.hasExpireUntil() ? command.getExpireUntil() : time);
     return NOTHING;
   }
 

@@ -105,10 +105,11 @@ public final class HomeLeader implements Home.Listener {
     dispatcher =
         new CallDispatcher(
             shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
+    var stampingLog = new StampingLog(homeLog, home.workflows, positions, loop);
     timers =
         new TimerQueue(
             home.workflows,
-            homeLog,
+            stampingLog,
             loop,
             slices,
             router.overdueCalls(),
@@ -128,8 +129,8 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
-    answerIntake = new AnswerIntake(home.workflows, homeLog, scheduler, replyCheck);
-    messageIntake = new MessageIntake(home.workflows, homeLog, answerIntake, monitor);
+    answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, replyCheck);
+    messageIntake = new MessageIntake(home.workflows, stampingLog, answerIntake, monitor);
     startGuard =
         new StartGuard(
             home.workflows, new Starters(router, triggerRuns), triggerRuns, homeLog, loop);

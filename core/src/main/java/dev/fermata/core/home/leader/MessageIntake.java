@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageIntake {
   private final WorkflowTable workflows;
-  private final HomeLog homeLog;
+  private final StampingLog homeLog;
   private final AnswerIntake answers;
   private final Monitor monitor;
 
   /** By workflow, how many messages are proposed. Only the first one's number can be foreseen. */
   private final Map<String, Integer> proposed = new HashMap<>();
 
-  MessageIntake(WorkflowTable workflows, HomeLog homeLog, AnswerIntake answers, Monitor monitor) {
+  MessageIntake(
+      WorkflowTable workflows, StampingLog homeLog, AnswerIntake answers, Monitor monitor) {
     this.workflows = workflows;
     this.homeLog = homeLog;
     this.answers = answers;
@@ -78,11 +79,16 @@ final class MessageIntake {
   }
 
   private void propose(Send send, Consumer<HomeResponse> reply) {
+    homeLog.stamp(HomeCommand.newBuilder().setSend(send).build(), it -> proposeStamped(it, reply));
+  }
+
+  private void proposeStamped(HomeCommand command, Consumer<HomeResponse> reply) {
+    var send = command.getSend();
     var id = send.getWorkflow();
     var workflow = workflows.find(id);
     boolean isFirst = proposed.merge(id, 1, Integer::sum) == 1;
     answers.propose(
-        HomeCommand.newBuilder().setSend(send).build(),
+        command,
         workflow,
         isFirst && workflow != null && workflow.isOpen()
             ? List.of(new MessageLog(workflow).asAnswer(send))

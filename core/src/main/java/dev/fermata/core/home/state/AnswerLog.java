@@ -4,13 +4,16 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,22 @@ final class AnswerLog {
 
   List<CallEntry> messages() {
     return messages;
+  }
+
+  /** Whether the worker has given a wait a tuple that came after an input which it has not had. */
+  boolean isOvertakenByATupleIn(Append append) {
+    var progress = append.getProgress();
+    if (!progress.hasLatestTuple()) {
+      return false;
+    }
+    var seen = append.getSeenList().stream().map(Seen::getCall).collect(Collectors.toSet());
+    return unseen.stream()
+        .filter(it -> it.answer().hasCameAt() && !seen.contains(it.call))
+        .anyMatch(it -> SerialOrder.isBefore(it.answer().getCameAt(), progress.getLatestTuple()));
+  }
+
+  boolean followsARewind() {
+    return rewound;
   }
 
   long bytes() {

@@ -11,6 +11,7 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
@@ -50,6 +51,7 @@ public final class CallTable {
 
   final AnswerLog answers;
   final Participants participants;
+  final Stopwatch stopwatch;
 
   /** Null unless the workflow is a consumer's. */
   final @Nullable DeedHistory deeds;
@@ -72,6 +74,7 @@ public final class CallTable {
                 record.getStart().getRun().getSentKeys())
             : null;
     participants = new Participants(this, pages);
+    stopwatch = new Stopwatch(this, record);
     var stored = pages.read(record, queue);
     for (var entry : stored) {
       participants.add(entry);
@@ -124,8 +127,9 @@ public final class CallTable {
   public long deadline() {
     long earliest = 0;
     for (var entry : open) {
-      if (entry.deadline != 0 && (earliest == 0 || entry.deadline < earliest)) {
-        earliest = entry.deadline;
+      long deadline = stopwatch.deadlineOf(entry);
+      if (deadline != 0 && (earliest == 0 || deadline < earliest)) {
+        earliest = deadline;
       }
     }
     return earliest;
@@ -226,7 +230,7 @@ public final class CallTable {
         return false;
       }
     }
-    return !MessageLog.isOvertakenIn(this, append);
+    return !MessageLog.isOvertakenIn(this, append) && !answers.isOvertakenByATupleIn(append);
   }
 
   private boolean isRecorded(Seen seen) {
@@ -259,6 +263,7 @@ public final class CallTable {
       MessageLog.noteTaken(this, progress.getTaken(i));
     }
     answers.noteRewinds(append);
+    stopwatch.appended(append);
     progress.getCancelsList().forEach(call -> cancel(call, time));
     return newDeed;
   }
@@ -463,16 +468,17 @@ public final class CallTable {
     List.copyOf(open).forEach(entry -> cancel(entry.call, time));
   }
 
-  void expire(long time) {
+  void expire(long time, @Nullable Position at) {
     open.stream()
-        .filter(entry -> entry.deadline != 0 && entry.deadline <= time)
+        .filter(entry -> stopwatch.deadlineOf(entry) != 0 && entry.deadline <= time)
         .sorted((a, b) -> Long.compare(a.deadline, b.deadline))
         .toList()
-        .forEach(entry -> close(entry, timeoutOf(entry), time));
+        .forEach(entry -> close(entry, timeoutOf(entry, at), time));
   }
 
-  private static Answer timeoutOf(CallEntry entry) {
-    var answer = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
+  private static Answer timeoutOf(CallEntry entry, @Nullable Position at) {
+    var plain = Answers.of(entry.call, Answer.Kind.TIMED_OUT);
+    var answer = at == null ? plain : plain.toBuilder().setCameAt(at).build();
     return entry.delivery == null ? answer : entry.delivery.withDetails(answer);
   }
 
@@ -558,6 +564,7 @@ public final class CallTable {
 
   void writeTo(WorkflowRecord.Builder record) {
     answers.writeTo(record);
+    stopwatch.writeTo(record);
     pages.writeTo(record);
   }
 

@@ -63,6 +63,9 @@ public record MessageLog(WorkflowState workflow) {
             .setNumber((int) all().stream().filter(it -> isIn(it, send.getMailbox())).count())
             .setWallMillis(send.getWallMillis());
     var answer = Answer.newBuilder().setCall(keyOf(send)).setBody(send.getBody());
+    if (send.hasCameAt()) {
+      answer.setCameAt(send.getCameAt());
+    }
     return answer.setEnvelope(envelope).build();
   }
 
@@ -73,6 +76,9 @@ public record MessageLog(WorkflowState workflow) {
       return verdict;
     } else if (!send.getProgram().equals(workflow.start().getProgram())) {
       return notRecorded(State.MIGRATED);
+    }
+    if (table().stopwatch.runOn()) {
+      table().expire(time, send.hasCameAt() ? send.getCameAt() : null);
     }
     var answer = asAnswer(send);
     var intent = Intent.newBuilder().setCall(answer.getCall()).setKind(Intent.Kind.MESSAGE);

@@ -170,6 +170,15 @@ public final class WorkflowState {
     return blocked != null && blocked.getUntilList().stream().anyMatch(Claim::hasVersion);
   }
 
+  /** Whether a branch may wait for a tuple, or did so in a run that this one has yet to repeat. */
+  public boolean mayAwaitATuple() {
+    return switch (phase) {
+      case Phase.Parked(var blocked) -> blocked != null || calls.answers.followsARewind();
+      case Phase.Running _, Phase.Held _ -> true;
+      case Phase.Committing _, Phase.Ended _ -> false;
+    };
+  }
+
   public boolean isOpen() {
     return phase.isOpen();
   }
@@ -411,8 +420,8 @@ public final class WorkflowState {
     return late ? Receipt.TOO_LATE : receipt;
   }
 
-  public void expire(long time) {
-    calls.expire(time);
+  public void expire(HomeCommand expire, long time) {
+    calls.expire(time, expire.hasCameAt() ? expire.getCameAt() : null);
   }
 
   /** Applies a reclaim, and returns the calls that the new sender must send. */
@@ -486,6 +495,7 @@ public final class WorkflowState {
     if (paused != null) {
       pause(PauseWorkflow.newBuilder().setPaused(paused).build());
     }
+    calls.stopwatch.follow(phase, time);
   }
 
   public void resume(HomeCommand resume, long time) {

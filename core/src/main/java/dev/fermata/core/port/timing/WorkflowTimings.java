@@ -11,6 +11,9 @@ public final class WorkflowTimings extends TimingGroup {
   /** A check at an older position would make a shard undo too many changes in one step. */
   public static final long MAX_VIEW_AGE_MILLIS = 10_000;
 
+  /** An answer is recorded without a position after this long, so an outage does not lose it. */
+  public static final long MAX_STAMP_MILLIS = 1_000;
+
   /** How long a workflow that has overrun its step is sent straight to a sandbox. */
   public static final long RECENT_OVERRUN_MILLIS = 30_000;
 

@@ -8,6 +8,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
@@ -173,9 +174,9 @@ public final class Channels {
     return keys;
   }
 
-  public void change(ChannelId id, ByteString tuple, long change) {
+  public void change(ChannelId id, ByteString tuple, long change, Position at) {
     var channel = channel(id);
-    channel.contents.change(tuple, change, () -> ++lastAge);
+    channel.contents.change(tuple, change, at, () -> ++lastAge);
     channel.total += change;
     changed.add(channel);
     if (change > 0) {

@@ -4,10 +4,12 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -23,7 +25,7 @@ sealed interface Contents permits InlineContents, IndexedContents {
   @Nullable StoredTuple find(ByteString tuple);
 
   /** Changes a tuple's count, and gives it a new age if it had no copies. */
-  void change(ByteString tuple, long change, LongSupplier newAge);
+  void change(ByteString tuple, long change, Position at, LongSupplier newAge);
 
   /** The copies that meet a pattern's conditions. */
   long count(Pattern pattern);
@@ -89,10 +91,20 @@ sealed interface Contents permits InlineContents, IndexedContents {
 
   /** Returns a tuple's record after a change. */
   static StoredTuple changed(
-      @Nullable StoredTuple before, ByteString tuple, long change, LongSupplier newAge) {
+      @Nullable StoredTuple before,
+      ByteString tuple,
+      long change,
+      Position at,
+      LongSupplier newAge) {
     long count = change + (before == null ? 0 : before.getCount());
     invariant(count >= 0, "a commit took copies that are not there");
-    long age = before == null ? newAge.getAsLong() : before.getAge();
-    return StoredTuple.newBuilder().setAge(age).setTuple(tuple).setCount(count).build();
+    var after =
+        before == null
+            ? StoredTuple.newBuilder().setAge(newAge.getAsLong()).setTuple(tuple).setFirstPut(at)
+            : before.toBuilder();
+    if (before != null && change > 0) {
+      after.setLastPut(SerialOrder.later(before.getLastPut(), at));
+    }
+    return after.setCount(count).build();
   }
 }

@@ -7,6 +7,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
@@ -81,10 +82,10 @@ final class IndexedContents implements Contents {
   }
 
   @Override
-  public void change(ByteString tuple, long change, LongSupplier newAge) {
+  public void change(ByteString tuple, long change, Position position, LongSupplier newAge) {
     var name = nameOf(tuple);
     var before = named(name);
-    var after = Contents.changed(before, tuple, change, newAge);
+    var after = Contents.changed(before, tuple, change, position, newAge);
     counters.changed(after, change);
     lastHashed = Map.of();
     if (before == null) {

@@ -2,6 +2,7 @@ package dev.fermata.core.space.channel;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
@@ -52,9 +53,10 @@ final class InlineContents implements Contents {
   }
 
   @Override
-  public void change(ByteString tuple, long change, LongSupplier newAge) {
+  public void change(ByteString tuple, long change, Position position, LongSupplier newAge) {
     int at = indexOf(tuple);
-    var after = Contents.changed(at < 0 ? null : oldestFirst.get(at), tuple, change, newAge);
+    var after =
+        Contents.changed(at < 0 ? null : oldestFirst.get(at), tuple, change, position, newAge);
     if (at < 0) {
       oldestFirst.add(after);
     } else if (after.getCount() == 0) {

@@ -63,8 +63,11 @@ final class FoundPage {
     var key = find.getPattern().getChannel().getKey();
     var found = Found.newBuilder().setNext(next).setSteered(steered);
     for (var stored : tuples) {
-      found.addRows(
-          Row.newBuilder().setKey(key).setTuple(stored.getTuple()).setCount(stored.getCount()));
+      var row = Row.newBuilder().setKey(key).setTuple(stored.getTuple());
+      if (stored.hasLastPut()) {
+        row.setLastPut(stored.getLastPut());
+      }
+      found.addRows(row.setCount(stored.getCount()).setFirstPut(stored.getFirstPut()));
     }
     return found.build();
   }

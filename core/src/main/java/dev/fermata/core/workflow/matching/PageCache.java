@@ -7,9 +7,11 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -257,6 +259,24 @@ public final class PageCache {
       totals.put(pattern, all.copies());
     }
     return census;
+  }
+
+  /**
+   * When a picked tuple had enough copies. A shard knows that only of its first and its last copy,
+   * so all but the last count as first. It is the lowest position if no page has the tuple.
+   */
+  public Position cameAt(Want want, SeenCopies pick) {
+    var cursor = cursors.getOrDefault(want.pattern(), new Cursor());
+    long needed = pick.getCopies() - staged(want, pick.getTuple());
+    for (int i = cursor.firstLeft; needed > 0 && i < cursor.rows.size(); i++) {
+      var row = cursor.rows.get(i);
+      if (row.getTuple().equals(pick.getTuple())) {
+        return needed < row.getCount()
+            ? row.getFirstPut()
+            : SerialOrder.later(row.getFirstPut(), row.getLastPut());
+      }
+    }
+    return Position.getDefaultInstance();
   }
 
   /** The net change that is staged for a tuple. */

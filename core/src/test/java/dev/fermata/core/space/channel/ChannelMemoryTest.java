@@ -8,6 +8,7 @@ import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.space.leader.CountingStore;
 import dev.fermata.core.tuple.Json;
@@ -56,13 +57,13 @@ class ChannelMemoryTest {
     store.put(Tables.within(Tables.CHANNELS, ORDERS).bytes(), old.build().toByteArray());
     channels = new Channels(store, Channels.USUAL_CAPACITY);
 
-    channels.change(ORDERS, tuple(0), -1);
+    channels.change(ORDERS, tuple(0), -1, Position.getDefaultInstance());
     channels.save();
     assertThat(record().getSerializedSize()).isLessThan(1_000);
     assertThat(channels.lackingIndex(where(ORDERS, "b", -7), false)).isNull();
     assertThat(channels.count(where(ORDERS, "b", -7))).isOne();
     for (int n = 1; n < 40; n++) {
-      channels.change(ORDERS, tuple(n), -1);
+      channels.change(ORDERS, tuple(n), -1, Position.getDefaultInstance());
     }
     assertThat(entriesOf(Tables.INDEXES)).isEmpty();
   }
@@ -94,7 +95,7 @@ class ChannelMemoryTest {
 
   private void fill(ChannelId channel) {
     for (int n = 0; n < 40; n++) {
-      channels.change(channel, tuple(n), 1);
+      channels.change(channel, tuple(n), 1, Position.getDefaultInstance());
     }
   }
 

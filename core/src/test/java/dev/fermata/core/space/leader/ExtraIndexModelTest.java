@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ExtendIndex;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.ExtraIndex;
 import java.util.ArrayList;
@@ -73,9 +74,9 @@ class ExtraIndexModelTest {
     ByteString job =
         Messages.json(
             "{'n':%d,'f2':%d,'f3':%d,'f4':%d,'f5':%d}".formatted(n, n % 2, n % 3, n % 4, n % 5));
-    first.change(JOBS, job, change);
+    first.change(JOBS, job, change, Position.getDefaultInstance());
     var second = new Channels(secondStore, 2);
-    second.change(JOBS, job, change);
+    second.change(JOBS, job, change, Position.getDefaultInstance());
     second.save();
   }
 

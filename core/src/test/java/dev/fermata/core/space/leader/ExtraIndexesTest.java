@@ -8,6 +8,7 @@ import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.space.channel.ExtraIndex;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +127,9 @@ class ExtraIndexesTest {
   }
 
   private void change(Delta delta) {
-    rig.space(0).channels.change(CHANNEL, delta.getTuple(), delta.getChange());
+    rig.space(0)
+        .channels
+        .change(CHANNEL, delta.getTuple(), delta.getChange(), Position.getDefaultInstance());
   }
 
   private List<ExtraIndex> extraFields() {

@@ -7,6 +7,7 @@ import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
@@ -120,7 +121,7 @@ class FreeSearchTest {
 
   private void change(int seat, int by) {
     if (by != 0) {
-      space.channels.change(SEATS, seat(seat), by);
+      space.channels.change(SEATS, seat(seat), by, Position.getDefaultInstance());
       copies.merge(seat, by, (had, _) -> had + by == 0 ? null : had + by);
     }
   }

@@ -290,7 +290,9 @@ class SpaceModelTest {
       var rows = new ArrayList<Row>();
       do {
         var found = new MatchFinder(eitherReplica(), deadlines(), budgets).find(find.build());
-        rows.addAll(found.getRowsList());
+        found
+            .getRowsList()
+            .forEach(it -> rows.add(it.toBuilder().clearFirstPut().clearLastPut().build()));
         find.setAfter(found.getNext());
       } while (!find.getAfter().isEmpty());
       var query = Query.newBuilder().setPattern(find.getPattern()).build();

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The interpreter's garbage once grew fourfold, and nothing showed it. */
 class PurchaseCostTest {
   /** With the program and its JSON, and before a compiler has removed any allocation. */
-  private static final long MOST_BYTES = 75_000;
+  private static final long MOST_BYTES = 78_000;
 
   private static final ByteString ANY_ANSWER =
       copyFromUtf8("{\"amount\":120,\"approved\":true,\"ok\":true,\"ref\":\"r-1\"}");

@@ -1,0 +1,119 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.workflow.matching.PageCache.PageWanted;
+import dev.fermata.core.workflow.matching.Want;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the tuples that matches wait for, among each other and among the answers, messages and
+ * timers that the home has recorded. A tuple came at the position of its commit, and the home gives
+ * a position to each input that comes while a match may wait.
+ */
+record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, SpaceReader> readers) {
+  /**
+   * Returns the branch that is to read the space now. It is null if a recorded input comes first,
+   * or if all have turned out to be blocked.
+   *
+   * @param reader the first that is not known to be blocked
+   */
+  @Nullable Branch next(Branch reader) throws PageWanted {
+    var message = interpreter.mailroom().due();
+    var input = message == null ? nextAnswer() : message;
+    boolean isStamped = input != null && input.hasCameAt();
+    // After a rewind the old answers are older than the tuples that have replaced others.
+    boolean goesByPosition =
+        blocks(reader)
+            && !interpreter.ledger().isInDebt()
+            && interpreter.transcript().hasCaughtUp();
+    if (!(goesByPosition && isStamped) && yieldsToNews(reader, message)) {
+      return null;
+    } else if (!goesByPosition || !(isStamped || reader.hasWaited)) {
+      return reader;
+    }
+
+    return firstBefore(input, false);
+  }
+
+  /**
+   * Returns the branch whose tuples came first, unless that was after this input.
+   *
+   * @param onlyNew whether the tuples of {@link OldLines} do not count
+   */
+  @Nullable Branch firstBefore(@Nullable Answer input, boolean onlyNew) throws PageWanted {
+    var first = firstToHaveTuples(onlyNew);
+    if (first == null) {
+      return null;
+    }
+    var cameAt = Objects.requireNonNull(first.tuplesCameAt);
+    if (input != null && input.hasCameAt() && SerialOrder.isBefore(input.getCameAt(), cameAt)) {
+      return null;
+    }
+    interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
+    first.tuplesCameAt = null;
+    return first;
+  }
+
+  /** Another branch may have taken what one had found, so the first is looked at afresh. */
+  private @Nullable Branch firstToHaveTuples(boolean onlyNew) throws PageWanted {
+    while (true) {
+      Branch first = null;
+      Position earliest = null;
+      for (var branch : interpreter.queues().onSpace()) {
+        if (!blocks(branch) || (branch.blockedOn != null && (onlyNew || !branch.hasPassedOver))) {
+          continue;
+        }
+        var cameAt = branch.tuplesCameAt == null ? look(branch, onlyNew) : branch.tuplesCameAt;
+        if (cameAt != null && (earliest == null || SerialOrder.isBefore(cameAt, earliest))) {
+          first = branch;
+          earliest = cameAt;
+        }
+      }
+      if (first == null || Objects.equals(look(first, onlyNew), earliest)) {
+        return first;
+      }
+      // Its rivals for that tuple fare no better, and each would take another round.
+      for (var rival : interpreter.queues().onSpace()) {
+        if (rival.waitName == first.waitName && Objects.equals(rival.tuplesCameAt, earliest)) {
+          rival.tuplesCameAt = first.tuplesCameAt;
+        }
+      }
+    }
+  }
+
+  private @Nullable Position look(Branch branch, boolean onlyNew) throws PageWanted {
+    branch.tuplesCameAt = readers.apply(branch).arrival(onlyNew);
+    return branch.tuplesCameAt;
+  }
+
+  /**
+   * Whether an input without a position goes before this read: a message, or an answer that may
+   * decide the reader's choice. No match was waiting when it came.
+   */
+  private boolean yieldsToNews(Branch reader, @Nullable Answer message) {
+    if (!(reader.waitingFor instanceof Wait.Matching match) || match.hasExpired()) {
+      return false;
+    }
+    var answered = calls.deliverable().nextBranch();
+    return interpreter.mailroom().hasMailFor(match)
+        || (message != null && match.blocking() && interpreter.transcript().hasCaughtUp())
+        || (answered != null
+            && answered.awaitedCall().getKind() != Intent.Kind.TIMER
+            && match.wants().getLast().alternative() > 1
+            && !match.wants().stream().allMatch(Want::shared));
+  }
+
+  private @Nullable Answer nextAnswer() {
+    var answered = calls.deliverable().nextBranch();
+    return answered == null ? null : calls.answerTo(answered.awaitedCall().getCall());
+  }
+
+  private static boolean blocks(Branch branch) {
+    return branch.waitingFor instanceof Wait.Matching match && match.blocking();
+  }
+}
