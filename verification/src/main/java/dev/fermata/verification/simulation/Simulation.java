@@ -13,6 +13,7 @@ import dev.fermata.verification.simulation.faults.FaultInjector;
 import dev.fermata.verification.simulation.load.ArchiveClient;
 import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
+import dev.fermata.verification.simulation.load.DialogueLoad;
 import dev.fermata.verification.simulation.load.DossierLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
@@ -58,6 +59,7 @@ public final class Simulation {
   private final TriggerLoad triggers;
   private final DossierLoad dossiers;
   private final TenantLoad tenants;
+  private final DialogueLoad dialogues;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
   private final Services services;
@@ -79,6 +81,7 @@ public final class Simulation {
     this.triggers = new TriggerLoad(fleet, clients, services);
     this.dossiers = new DossierLoad(fleet, clients, services);
     this.tenants = new TenantLoad(fleet, clients, services);
+    this.dialogues = new DialogueLoad(fleet, clients, services);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
     fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
@@ -108,6 +111,7 @@ public final class Simulation {
     finish(triggers::define);
     finish(dossiers::open);
     finish(tenants::open);
+    finish(dialogues::open);
     if (archive != null) {
       finish(archive::start);
     }
@@ -143,6 +147,7 @@ public final class Simulation {
     var newClients = new Clients(restored);
     services.moveTo(newClients);
     tenants.beforeRestore();
+    dialogues.beforeRestore();
     var newCheck =
         new FinalStateCheck(
             restored, fleet.appliedLog.tickets.changedBetween(cut.notBefore(), cut.notAfter()));
@@ -160,6 +165,7 @@ public final class Simulation {
     finish.accept(() -> dossiers.closeAt(newClients));
     finish.accept(() -> triggers.closeAt(newClients));
     finish.accept(() -> tenants.closeAt(newClients));
+    finish.accept(() -> dialogues.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
       newCheck.check(false);
@@ -186,6 +192,7 @@ public final class Simulation {
     triggers.useWithin(millis);
     dossiers.useWithin(millis);
     tenants.useWithin(millis);
+    dialogues.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));
     }

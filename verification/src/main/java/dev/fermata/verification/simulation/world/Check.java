@@ -28,6 +28,11 @@ public enum Check {
    * A trigger makes each deed once for a tuple or a time, and commits only what its deeds bear out.
    */
   ONE_DEED,
+  /**
+   * Inputs reach a program in the order in which they came, and a rewind gives no reply to another
+   * question. One that changes no call or wait is invisible.
+   */
+  REPLIES,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
   /**
