@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Describes a run's inputs as the lines of a {@link Transcript}, and compares the run with lines.
  */
 final class Inputs {
-  record Saved(long looks, boolean hasReadTheClock, long lastReading) {}
+  record Saved(long looks, boolean hasReadTheClock) {}
 
   private final Interpreter interpreter;
 
@@ -25,7 +25,6 @@ final class Inputs {
   long looks;
 
   boolean hasReadTheClock;
-  long lastReading;
 
   /** A sum over the branches that wait for a tuple or a message. */
   private long listeners;
@@ -180,13 +179,12 @@ final class Inputs {
   }
 
   Saved save() {
-    return new Saved(looks, hasReadTheClock, lastReading);
+    return new Saved(looks, hasReadTheClock);
   }
 
   void restore(Saved saved) {
     looks = saved.looks();
     hasReadTheClock = saved.hasReadTheClock();
-    lastReading = saved.lastReading();
   }
 
   /** Ranks the branches whose waits have one name. It is negative if this cannot be the one. */

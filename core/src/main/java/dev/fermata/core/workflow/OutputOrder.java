@@ -46,10 +46,6 @@ final class OutputOrder {
     return owedReports.isEmpty() && !outputs.lacksACall();
   }
 
-  boolean owesAListener() {
-    return owedWaits.ceiling(0L) != null;
-  }
-
   /** Must precede and follow each change of the run's reports. */
   void noteReports() {
     owedReports.remove(outputs.reports());

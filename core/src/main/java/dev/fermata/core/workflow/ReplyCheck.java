@@ -64,7 +64,7 @@ final class ReplyCheck {
     } else if (old.has(call.getCall())) {
       return repeatOrDepart(old.find(it -> it.getCall().equals(call.getCall())), line, branch);
     }
-    return (!Outputs.mayAsk(call) || mayBeNew(line, branch)) && add(line);
+    return add(line);
   }
 
   boolean admits(Answer message) {
@@ -99,8 +99,6 @@ final class ReplyCheck {
     }
     if (earlier != null) {
       return repeat(index, line);
-    } else if (!mayBeNew(line, branch)) {
-      return false;
     }
     transcript.listen();
     return add(line);
@@ -129,19 +127,10 @@ final class ReplyCheck {
     if (old.isReply(line) && transcript.isBehindFor(line)) {
       doubt = new Doubt(line, false, waiter);
       return false;
-    } else if (!mayBeNew(line, waiter)) {
-      return false;
     }
     transcript.depart();
     transcript.listen();
     return add(line);
-  }
-
-  private boolean mayBeNew(Line line, @Nullable Branch waiter) {
-    if (transcript.clock().holdsInputsBack()) {
-      doubt = new Doubt(line, false, waiter);
-    }
-    return doubt == null;
   }
 
   /**

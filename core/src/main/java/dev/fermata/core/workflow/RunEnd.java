@@ -73,8 +73,6 @@ final class RunEnd {
       var conflict = conflicts().beforeAborting();
       if (conflict != null) {
         return conflict(conflict);
-      } else if (canRetry() && run.transcript().holdsAReply()) {
-        return retry(); // The clock alone may have kept it from the wait for that reply.
       }
       run.transcript().depart();
     }
@@ -142,11 +140,6 @@ final class RunEnd {
     }
 
     if (goesOn && !run.ledger().isOnTrial()) {
-      if (run.transcript().clock().holdsCallsBack()
-          && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall()))
-              != null) {
-        return retry();
-      }
       var conflict = conflicts().beforeAsking();
       if (conflict != null) {
         return conflict(conflict);
@@ -164,19 +157,8 @@ final class RunEnd {
 
   /** A pause, since only a person can tell what to do about what the outside has heard. */
   private Pause conflict(ConflictFinder.Found conflict) {
-    if (canRetry()) {
-      return retry();
-    }
     owed = conflict.toWaive();
     return paused(conflict.why());
-  }
-
-  private boolean canRetry() {
-    return interpreter.get().transcript().clock().canRetry();
-  }
-
-  private Pause retry() {
-    return endWith(interpreter.get().transcript().clock().retry());
   }
 
   private Pause endWith(Pause last) {

@@ -109,20 +109,6 @@ final class Transcript {
     return replyChannels;
   }
 
-  ClockReadings clock() {
-    return new ClockReadings(interpreter, calls, journal, head);
-  }
-
-  /** Whether a departure would put a reply in doubt, now or when one comes. */
-  boolean hasMoreToRepeat() {
-    return holdsAReply() || owesAListener() || (old.toldTimeouts() > 0 && !head.getHadEnded());
-  }
-
-  /** Whether an earlier run was waiting for a tuple or a message where this one has not yet. */
-  boolean owesAListener() {
-    return order.owesAListener();
-  }
-
   boolean isNew(ByteString call) {
     return newCalls.contains(Keys.number(call));
   }
@@ -463,9 +449,6 @@ final class Transcript {
     }
     head.clearNewCalls().addAllNewCalls(newCalls);
     head.clearExcusedCalls().addAllExcusedCalls(outputs.excused());
-    if (!hasMoreToRepeat()) {
-      clock().forget();
-    }
     order.store();
     replyChannels.store();
     calls.updateMemo(keyOf("transcript", 0), head.build().toByteString());
@@ -513,7 +496,6 @@ final class Transcript {
     }
     head.setEvents(event).setRewoundTo(event);
     order.cutAt(event);
-    clock().cutAt(event);
     newCalls.clear();
     return cut;
   }

@@ -78,13 +78,7 @@ class ExecutionTest {
 
     assertThat(first).startsWith("[100,[103,102,101],").endsWith(",1]");
     assertThat(stage.result()).isEqualTo(first.replace(",1]", ",2]").replace(":01Z", ":06Z"));
-    // Each run has two memos of its reading of the clock.
-    assertThat(stage.sent)
-        .hasSize(10)
-        .filteredOn(it -> !it.getReopen())
-        .hasSize(9)
-        .extracting(Intent::getCall)
-        .doesNotHaveDuplicates();
+    assertThat(stage.sent).hasSize(8).extracting(Intent::getCall).doesNotHaveDuplicates();
     assertThat(new ExecutionHarness(PROGRAM, stage.history(), space).result())
         .isEqualTo(stage.result());
   }

@@ -9,6 +9,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.conflicts.Orders.Order;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,7 +117,7 @@ class OrdersTest {
           cluster.put(Orders.OPEN, new Order("a"));
         });
 
-    run.committed();
+    Outcomes.assertDoubtsAReply(run); // The withdrawal may be a reply to the old question.
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));

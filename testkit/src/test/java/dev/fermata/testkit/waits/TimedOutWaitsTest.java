@@ -390,8 +390,14 @@ class TimedOutWaitsTest {
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    assertThat(run.result(String.class)).isEqualTo("new yes");
     assertThat(mail.requests()).isEmpty();
+    run.resume();
+    assertThat(run.paused().getDetail()).contains("you never replied");
+    assertThat(mail.requests()).isEmpty();
+    run.waive();
+    cluster.skip(ofMinutes(1));
+    assertThat(mail.requests()).hasSize(1);
+    assertThat(cluster.count(REPLIES)).isOne();
   }
 
   @Test

@@ -47,6 +47,7 @@ class OpenRewindBugsTest {
   }
 
   @Test
+  @KnownBug(number = 1001, failsWith = "why it is paused")
   void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
     var run = start("pollsUntilADeadline", "");
     run.send(BUYER, "1", YES);

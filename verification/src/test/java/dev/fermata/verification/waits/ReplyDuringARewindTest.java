@@ -104,8 +104,10 @@ class ReplyDuringARewindTest {
   }
 
   @Test
-  void aLoopThatRunsOutOfTimeStillGetsItsTuple() {
+  void aLoopThatRunsOutOfTimeGetsItsTupleByAWaiver() {
     var run = replied("polls", new Polling(20, true, false));
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
+    run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
@@ -114,7 +116,7 @@ class ReplyDuringARewindTest {
   void noDeedTellsOfATimeoutThatPassedOverTheReply() {
     var run = replied("polls", new Polling(20, true, true));
 
-    assertThat(run.result(String.class)).isEqualTo("yes");
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(mail.requests()).doesNotContain(new Text("none"));
   }
 

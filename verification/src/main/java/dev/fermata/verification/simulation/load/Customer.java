@@ -76,6 +76,9 @@ final class Customer {
 
   private List<Step> steps(int topic) {
     var manners = new ArrayList<>(List.of(Manner.values()));
+    if (isSteady) {
+      manners.remove(Manner.POLLING_UNTIL); // Its number of waits depends on when it runs.
+    }
     var steps = new ArrayList<Step>();
     for (int count = random.between(1, 4); steps.size() < count; ) {
       if (topic > 0 || !isSteady || steps.stream().anyMatch(it -> it.manner() == Manner.ORDER)) {
