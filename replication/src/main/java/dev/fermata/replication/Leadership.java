@@ -356,7 +356,8 @@ final class Leadership {
   /** Whether MicroRaft would commit too early with this follower: on half, or with absentees. */
   private boolean isWithheld(FollowerProgress follower) {
     return (engine.voters().size() % 2 == 0 && host.enforces(Rule.TRUE_MAJORITY_WHEN_EVEN))
-        || guard.quorums.isAbsentee(follower.name);
+        || guard.quorums.isAbsentee(follower.name)
+        || guard.quorums.isAbsentee(host.self);
   }
 
   private long heldByQuorum() {

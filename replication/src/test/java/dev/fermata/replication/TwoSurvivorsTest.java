@@ -71,6 +71,23 @@ class TwoSurvivorsTest {
   }
 
   @Test
+  void anAbsenteeThatLeadsCommitsNothingWithOneSurvivor() {
+    s.store.reachable = false;
+    s.links = (_, _, sent) -> !sent.hasAdmit();
+    s.c.restart(MemoryDisk::cutPower);
+    s.runFor(2000);
+    s.links =
+        (from, to, sent) ->
+            (from == s.c || !sent.hasPreVoteRequest()) && !(to == s.b && sent.hasAppend());
+    s.a.restart(MemoryDisk::crash);
+    assertThat(s.runUntil(() -> "C".equals(s.c.report().leader()), 8000)).isTrue();
+    assertThat(s.writeOn("AC")).isFalse();
+
+    s.connectAll();
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
   void theAbsenteeDoesNotGoOnWithASurvivorsReplacedMachine() {
     MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
     assertThat(s.writeOn("AB")).isTrue();
