@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
  * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace stop
- * another, which always has room for a small run.
+ * another, which always has room for one run.
  */
 final class ActiveRuns {
   /** Runs are charged in multiples of this, which also covers their fixed parts. */
   private static final int UNIT_BYTES = 16 << 10;
-
-  private static final int SMALL_RUN_BYTES = 16 * UNIT_BYTES;
 
   /**
    * A workflow that waits for room.
@@ -106,10 +104,9 @@ final class ActiveRuns {
         && !isAssured(run);
   }
 
+  /** This must agree with {@link #hasRoom}, or a run would be let in and sent back without end. */
   private boolean isAssured(Run run) {
-    long bytes = chargeOf(run);
-    return bytes <= SMALL_RUN_BYTES
-        && holdings.isBelowItsPartWithout(bytes, Namespace.of(run.id), memory);
+    return holdings.isBelowItsPartWithout(chargeOf(run), Namespace.of(run.id), memory);
   }
 
   private long chargeOf(Run run) {

@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One namespace's workflows all wake at once, and there is memory for only a few. */
 class WokenCrowdTest {
@@ -33,10 +34,11 @@ class WokenCrowdTest {
   private final List<Namespace> committed = new ArrayList<>();
 
   @ParameterizedTest
-  @EnumSource(names = {"ACTIVE_RUNS", "ASSIGNED_WORKFLOWS"})
-  void aWorkflowOfAnotherNamespacePassesThem(Use scarce) {
-    park(BATCH, CROWD);
-    park(SHOP, 1);
+  @CsvSource({"ACTIVE_RUNS, 0", "ACTIVE_RUNS, 200000", "ASSIGNED_WORKFLOWS, 0"})
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aWorkflowOfAnotherNamespacePassesThem(Use scarce, int inputBytes) {
+    park(BATCH, CROWD, 0);
+    park(SHOP, 1, inputBytes);
     for (var node : List.of("n1", "n2", "n3")) {
       fleet.node(node).lane(0).scheduler().memory().open(scarce).add(1L << 40);
     }
@@ -49,7 +51,7 @@ class WokenCrowdTest {
     assertThat(committed.indexOf(SHOP)).isLessThan(CROWD / 10);
   }
 
-  private void park(Namespace namespace, int workflows) {
+  private void park(Namespace namespace, int workflows, int inputBytes) {
     var jar = Program.pack(List.of(Signs.class));
     this.<Admin.Deployed>done(
         then ->
@@ -58,7 +60,7 @@ class WokenCrowdTest {
                 .deploy(namespace, jar, ServiceSettings.of(Map.of()), Set.of(), Stamps.NONE, then));
     for (int i = 0; i < workflows; i++) {
       var id = namespace.stored("w" + i);
-      var input = ByteString.copyFromUtf8("{}");
+      var input = ByteString.copyFromUtf8("{\"padding\":\"%s\"}".formatted("x".repeat(inputBytes)));
       this.<Status>done(
           then -> lane.clientService().start(id, namespace.stored("await"), input, "", then));
       follow(id);
