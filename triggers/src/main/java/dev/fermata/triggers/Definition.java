@@ -7,6 +7,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -76,6 +77,11 @@ record Definition(
   Definition asDeleted(String nextRevision, String nextTrustedIn) {
     return new Definition(
         name, nextRevision, spec, true, sinceMillis, List.of(), nextTrustedIn, true, hasMoved);
+  }
+
+  /** Whether that spec looks at other tuples. */
+  boolean isMovedBy(Json next) {
+    return !Objects.equals(TriggerSpec.parse(spec).source(), TriggerSpec.parse(next).source());
   }
 
   Definition withRevision(String next) {

@@ -45,13 +45,19 @@ final class Directory {
     return new TupleSource(source.ownerFor(user), source.pattern(), source.everyKey());
   }
 
+  /** Those that may take a tuple of this spec, or may have before they were changed. */
   static Stream<Definition> sharingTuplesWith(Json spec, Namespace user, List<Entry> all) {
     var source = sourceOf(spec, user);
     return all.stream()
         .filter(
             it -> {
               var other = it.source();
-              return source != null && other != null && source.mayOverlap(other, user);
+              return source != null
+                  && other != null
+                  && (source.mayOverlap(other, user)
+                      || (it.definition.hasMoved()
+                          && (it.namespace.equals(user)
+                              || other.storedChannel(user).equals(source.storedChannel(user)))));
             })
         .map(Entry::definition);
   }

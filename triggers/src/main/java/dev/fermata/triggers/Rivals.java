@@ -103,6 +103,11 @@ final class Rivals {
     readEach(unread, source, new Claimed(), then);
   }
 
+  /** The later consumers take this one's tuples while it lacks its grant. */
+  void giveWay() {
+    overtaken.clear();
+  }
+
   /** It is negative for one that comes before this consumer. */
   private int orderOf(Rival rival) {
     int order = rival.namespace().name().compareTo(session.namespace().name());

@@ -110,6 +110,7 @@ final class Round {
         source,
         plan,
         why -> {
+          rivals.giveWay();
           report(why);
           finish(pollMillis());
         });

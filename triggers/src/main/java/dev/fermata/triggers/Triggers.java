@@ -17,7 +17,6 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -157,25 +156,29 @@ public final class Triggers {
           var obstacle = Directory.obstacleTo(name, spec, old, all);
           if (obstacle != null) {
             then.accept(new Outcome.Refused<>(Why.CONFLICT, obstacle));
-          } else if (old == null) {
-            marks.read(
-                session,
-                isMarked -> {
-                  var trustedIn =
-                      Directory.sharingTuplesWith(spec, namespace, all)
-                          .filter(isMarked)
-                          .map(Definition::trustedIn)
-                          .findFirst()
-                          .orElse(marks.thisCluster());
+            return;
+          }
+
+          marks.read(
+              session,
+              isMarked -> {
+                var mark =
+                    Directory.sharingTuplesWith(spec, namespace, all)
+                        .filter(isMarked)
+                        .map(Definition::trustedIn)
+                        .findFirst();
+                if (old == null) {
+                  var trustedIn = mark.orElse(marks.thisCluster());
                   Directory.enter(
                       session,
                       () ->
                           now(session, now -> create(session, fence, spec, now, trustedIn, then)));
-                });
-          } else {
-            replace(
-                session, fence, old, spec, old.paused() && !old.deleted(), old.trustedIn(), then);
-          }
+                } else {
+                  var trustedIn = mark.filter(_ -> old.isMovedBy(spec)).orElse(old.trustedIn());
+                  replace(
+                      session, fence, old, spec, old.paused() && !old.deleted(), trustedIn, then);
+                }
+              });
         });
   }
 
@@ -448,10 +451,7 @@ public final class Triggers {
       String trustedIn,
       Consumer<Definition> then) {
     var eras = new ArrayList<Era>();
-    boolean hasMoved =
-        old.hasMoved()
-            || !Objects.equals(
-                TriggerSpec.parse(old.spec()).source(), TriggerSpec.parse(spec).source());
+    boolean hasMoved = old.hasMoved() || old.isMovedBy(spec);
     LongConsumer since =
         millis ->
             then.accept(

@@ -349,6 +349,22 @@ class RestoredDeedsTest {
     assertThat(pausedAsRestored()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soHasOneThatGetsItsTuplesByAChange(boolean oldOneMoves) {
+    var spec = "{'kind': 'consumer', 'type': 'wire', 'channel': '%s'}";
+    bank.define("c", spec.formatted("jobs"));
+    bank.setPaused("c", true);
+    bank.put("backlog", "jobs", "{'id': 'o1'}", 1);
+    restoreAfter(ofMinutes(1));
+    bank.define(oldOneMoves ? "c" : "another", spec.formatted("others"));
+    bank.define("another", spec.formatted("jobs"));
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(bank.cluster.arrivals).isEmpty();
+    assertThat(pausedAsRestored()).hasSize(1);
+  }
+
   @Test
   void aDeletedTriggerIsGoneOnceItsMarkIsTaken() {
     var expiry = "{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}";
