@@ -23,8 +23,16 @@ An assumption stays only if the nodes cannot tell its history from one in which 
 
 | Test | Now |
 | --- | --- |
-| Old disks of nodes that have left, restored memory, a power cut of all, a death with a power cut, three of five | Assumptions: [T1 to T4](limits/README.md). The last three hold for the nodes alone. An outside witness of every election would narrow them. |
+| Old disks of nodes that have left, restored memory, a power cut of all, a death with a power cut, three of five | Assumptions: [T1 to T4](limits/README.md). They [also hold with a token store](limits/outside-witness.md). |
 | A late keyed call, a report after a restore | Assumptions: [T7](limits/T07-late-keyed-call.md), [T15](limits/T15-ending-below-a-backup.md). |
 | Two restores with one offset | [An assumption](bugs/27-feed-after-restores.md#why-a-chance-remains). |
-| An only replica | An assumption for one node, and [a known bug](bugs/05-old-disk-of-a-lone-voter.md) for more. |
-| A dropped voter, the control group, damage on every replica, a stranded node, a late repeat | Known bugs 61, 62, 66, 71 and 80. |
+| An only replica | An assumption on the control group's node, and [a known bug](bugs/05-old-disk-of-a-lone-voter.md) on others. |
+| A dropped voter, the control group, damage on every replica | Known bugs 61, 62 and 66. |
+| A stranded node, a late repeat | Fixed, as bugs 71 and 80. |
+
+## The second pass
+
+The store became [a proxy](bugs/1107-no-proxy-with-a-token-store.md), a token got [several holders](bugs/1108-clean-stop-depends-on-its-holder.md), and a group of three got [survivors](bugs/61-dropped-voter-cannot-stand-in.md#with-a-token-store).
+`Identity.java` has eight more scenarios for them, of 0.6 to 23 million states. All are safe, and each of eight new mistakes loses a write. One of those [was ours](bugs/1250-proxy-for-one-of-two-survivors.md),
+and showed only in the scenario that combines two of the changes. Five of the scenarios have just one election, since four larger ones did not finish.
+The model has three nodes, so two holders and stored proxies among five rest on stories and walks of the real code.

@@ -1,17 +1,28 @@
-# 1108. A clean stop can still be worse than a kill
+# 1108. A clean stop could be worse than a kill
 
-## How it showed
+**Fixed while any peer that saw the stop still counts. Without a token store, the rest is open.**
 
-**It is open.** It is what [898](898-token-and-holder-wait-for-each-other.md) leaves. Two of five are down, a third stops cleanly, its holder loses power, and all but one return. With its mark the third would make a proven majority. Seed 730101954 at `5ddb48be` is such a wait.
+**Who found it.** The simulation, in seed 730101954 at `5ddb48be`. It is what [898](898-token-and-holder-wait-for-each-other.md) left.
 
-## Cause
+**How it showed.** Two of five are down, a third stops cleanly, its holder loses power, and all but one return. With its mark the third would have made a proven majority.
 
-A node cannot know at its stop whether a reboot follows. If too few are left to admit it, it gives up its mark for a token with one holder.
+**Cause.** A node cannot know at its stop whether a reboot follows. If too few are left to admit it, it gave up its mark for a token with one holder.
 
-## A fix that is known
+**Fix.** It leaves the token with all who are up. A disk that has never been without its machine's mark needs any one of them. Every other disk needs all, and so does the proxy. So no two of those can both count.
 
-Leave the token with all who are up. A machine that still has its mark needs any one of them, and any other machine needs all, so two never both count. It was not built, since an eviction would then depend on two peers in place of one. It does nothing for three voters, where only one peer is up.
+**Tests.** `EvictionsTest.withTwoOfFiveDownACleanStopSurvivesThePowerCutOfAnother`, which is that seed's history, and `UNMARKED_DISK_NEEDS_ALL_HOLDERS` and `PROXY_NEEDS_ALL_HOLDERS` in `RulesTest`.
 
-## Test
+**Cost.** A node of five that is *evicted* while two are down now needs both of the others. Before, it needed a certain one, and could be lucky. A killed and rebooted node would wait there too. Three new fields, in format 10.
 
-`EvictionsTest.withTwoOfFiveDownACleanStopSurvivesThePowerCutOfAnother` is expected to fail.
+## What is left
+
+C is down, B stops cleanly, A dies, and B and C start again. They wait, though a killed B would go on (`EvictionsTest.andTheLossOfAllWhoWereUpAtThatStop`, expected to fail).
+
+| | First history | Second history |
+| --- | --- | --- |
+| 1 | C is down, and B stops. Its volume is copied. | C is down, and B stops. |
+| 2 | The volume starts on another machine, and commits with A. Both are cut off. | A dies. |
+| 3 | B starts on its first machine, from the copy, and meets C. | B starts on its machine, and meets C. |
+
+B and C know the same in both, and must wait in the first. They can go on in the second only if step 2 of the first is forbidden. That step is the promise that a node may reboot while another is down.
+So the nodes alone can have one or the other, and reboots are the more common. A token store gives both (`withATokenStoreItSurvivesThatToo`).

@@ -1,6 +1,6 @@
 # 61. Two of three replicas are up on sound disks, and nothing can be read
 
-**What is left of it is a known bug again, and no assumption.** The argument below shows a trade between two waits, and a verdict of the token store might end both.
+**[Fixed with a token store](#with-a-token-store). Without one it is open,** and can only be traded for another wait.
 
 ## How it showed
 
@@ -56,3 +56,15 @@ A second reviewer found that, merged with another change, it also promoted a bla
 It held when either other voter was lost at nine moments of the catching up. The reviewer also checked the argument above, and those of T3 and T4.
 
 Another reviewer let a dropped voter return on its own, an old or an empty disk, among crashes, power cuts and cuts, in about half of [500 random series](44-return-needs-double-disk.md#review). No write was lost, and each group with room became whole.
+
+## With a token store
+
+A group of three then drops nobody. Its log names the two that are left as [survivors](../evictions.md#five-that-have-lost-a-zone), and the first candidate that is stuck gets the store's verdict.
+If that upholds the naming, the two are unanimous by themselves, as a group of two is. If it voids it, either goes on with the third. So step 2 of the first history leaves a trace.
+Every new leader names them anew, since a candidate that lost may have used the verdict up. If the store fails when the naming is due, the voter is dropped as before. So is one whose replacement has caught up, for the moment of that one's admission.
+
+The first version had two holes, [1250](1250-proxy-for-one-of-two-survivors.md) and [1251](1251-absentee-leads.md).
+
+Never dropping a voter would fix the second case without a store too. It lost, since a node that is dead for days would then leave its groups one power cut from a stall, against a promise of today.
+
+`TwoSurvivorsTest` and `EvictionsTest.withATokenStoreEitherOfTwoThatFailedLongApartMayReturn` are its tests. It costs this: with a store, a power cut while one is away now needs the store to answer.

@@ -1,8 +1,6 @@
 # 71. A node that was never admitted was stranded
 
-**What is left of it is a known bug again, and no assumption.** Members could seek a bounded list of addresses for ever. They would first need a way to leave alone a stranger that has got such an address.
-
-**Fixed for a node that is reached within ten minutes. The rest is [a stated limit with a clear message](#the-rest-is-a-limit-with-a-clear-message).** Such a node holds no data.
+**Fixed, [in two steps](#the-second-step).**
 
 ## How it showed
 
@@ -38,8 +36,9 @@ One new record, `node/newcomers`, also in format 8. A new node waits for one syn
 
 A second reviewer found that the first fix failed with a restart of either member, which is cured, and with a cut of over ten minutes. It held when the new node itself was down meanwhile.
 
-## The rest is a limit, with a clear message
+## The second step
 
-The node knows only dead addresses, so a member would have to call it. Members see the same of a node that is gone for good, whose address they must give up some day
-(`aNewNodeThatIsGoneIsNotSoughtForEver`). Any longer time only moves the limit. It is now an assumption, and the node's log and readiness probe say that it needs a live seed
-(`oneThatIsStrandedSaysWhatItNeedsAndJoinsWithThat`). Deleting `Newcomers` and stating the wider limit would save 150 lines, and bring the simulation's failure back.
+For a while the rest was called a limit, since members cannot tell a stranded node from one that is gone. But they need not. They now keep the latest 64 addresses for good, tell each new member, and after the ten minutes call each once a minute.
+We had feared that this would draw in a stranger at such an address. It does not: a blank node is only offered a view if one of its seeds is a live member.
+
+The test with the long cut passes, and so does one in which all who first heard of the node have left. It costs two small packets a minute from each member while an address is known, and a map in place of a list in format 10.
