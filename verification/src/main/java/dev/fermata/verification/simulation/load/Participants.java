@@ -254,7 +254,7 @@ final class Participants {
         });
   }
 
-  /** Gives null once it is purged. Its id may then have gone to a workflow of another type. */
+  /** Gives null once it is purged. */
   private void withStatus(String workflow, Consumer<@Nullable Status> then) {
     clients
         .get()
@@ -262,11 +262,7 @@ final class Participants {
             "the status of " + workflow,
             (lane, answered) -> lane.clientService().status(workflow, 0, answered),
             outcome ->
-                then.accept(
-                    outcome instanceof Outcome.Done<Status>(var status)
-                            && status.getType().equals(TYPE)
-                        ? status
-                        : null));
+                then.accept(outcome instanceof Outcome.Done<Status>(var status) ? status : null));
   }
 
   private List<Prepare> preparesOf(String workflow) {
