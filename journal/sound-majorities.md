@@ -36,3 +36,12 @@ The store became [a proxy](bugs/1107-no-proxy-with-a-token-store.md), a token go
 `Identity.java` has eight more scenarios for them, of 0.6 to 23 million states. All are safe, and each of eight new mistakes loses a write. One of those [was ours](bugs/1250-proxy-for-one-of-two-survivors.md),
 and showed only in the scenario that combines two of the changes. Five of the scenarios have just one election, since four larger ones did not finish.
 The model has three nodes, so two holders and stored proxies among five rest on stories and walks of the real code.
+
+## Other waits that earlier pages record
+
+| The wait | Verdict |
+| --- | --- |
+| A death and a power cut; a power cut of all; three of five lose power | No fix is possible: [T3 and T4](limits/README.md), [also with a store](limits/outside-witness.md). After *clean* stops the store's proxies now end them. |
+| A full backlog behind a dead shard refuses its own type | [No design removes that end](bugs/97-full-backlog-refuses-bystanders.md#what-that-left), and the refusal is quick and clear. A healthy workflow's wait for a pass over that backlog was not looked into. |
+| A split that has begun waits for room or for a majority, and bars the read-only mode | No promise is broken. The old shard serves, the status names the cause, and splits that have not begun can be called off. |
+| Five replicas twice took some 20 s to be ready; a hot leader was set aside in a rush; four slow runs that were seen once each | Not explained, and not tried again. None lost anything, and no promise bounds such times. |

@@ -11,7 +11,7 @@ What a store can do is settle a choice that the group has prepared in its log, a
 
 ## An only replica among several nodes
 
-A shard has its only replica on A, and so has the control group. Every cluster with one replica has such a shard, since the control group lives on a shard's nodes.
+A shard has its only replica on A, and so has the control group. That is usual once there are more shards than nodes.
 
 | | First history | Second history |
 | --- | --- | --- |
@@ -24,3 +24,5 @@ Every disk, every memory and the store are the same in both. In the first the cl
 
 Placing the control group on a node of its own does not help, since the same histories can be played with both nodes. In every design, the nodes that a commit needs can be cut off together and rolled back together.
 And no design keeps the put, since its only copy is gone.
+
+So the assumption cannot be dropped. It could be narrowed: if only the shard's node is rolled back, a control group elsewhere could have witnessed the put. That is [bug 5](../bugs/05-old-disk-of-a-lone-voter.md).
