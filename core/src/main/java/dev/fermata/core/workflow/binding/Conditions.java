@@ -190,7 +190,7 @@ public final class Conditions {
           List.of(within(field, within).setOutline(field.outline()).build());
       case Is.Equal(var value)
           when field.part != null
-              && (hasOutlines(channel) || operand(field, value) == Json.Literal.NULL) ->
+              && (hasOutlines(channel) || meansMissing(operand(field, value), field.part)) ->
           readAs(field, field.part, operand(field, value));
       case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
       case Is.Within within -> {
@@ -201,6 +201,12 @@ public final class Conditions {
         yield List.of(range.build());
       }
     };
+  }
+
+  /** An omittable field that is missing is read as its default, so it is never null. */
+  private static boolean meansMissing(Json operand, Outline.Part part) {
+    return operand == Json.Literal.NULL
+        && (part.getWhenMissing().isEmpty() || part.getWhenMissing().equals(operand.canonical()));
   }
 
   private boolean needsSteps(Field field) {

@@ -60,6 +60,11 @@ class VariantFieldsTest {
   }
 
   @Test
+  void butItIsNotNull() {
+    assertThat(found("payment.fee", new Is.Equal(null))).isEmpty();
+  }
+
+  @Test
   void eachVariantComparesByItsOwnType() {
     var noon = Instant.parse("2027-01-01T12:00:00Z");
     assertThat(found("payment.due", new Is.Equal(noon))).containsExactly(CARD);
