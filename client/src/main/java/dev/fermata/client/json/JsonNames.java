@@ -1,10 +1,13 @@
 package dev.fermata.client.json;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.fermata.api.Omittable;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -76,6 +80,7 @@ final class JsonNames {
         on(parameters[i]).forEach(annotation -> onMember(component, annotation));
       }
     }
+    custom |= type.isInterface() ? hasVariantsNamedElsewhere() : inheritsAnnotations();
     members.forEach(member -> names.computeIfAbsent(member.getName(), this::usualNameOf));
     for (var member : members) {
       var others = aliases.computeIfAbsent(member.getName(), any -> new ArrayList<>());
@@ -124,18 +129,78 @@ final class JsonNames {
   }
 
   String nameOfVariant(Class<?> variant) {
-    return Stream.ofNullable(type.getAnnotation(JsonSubTypes.class))
-        .flatMap(all -> Stream.of(all.value()))
+    return nameGivenBy(type, variant).orElse(of(variant).typeName);
+  }
+
+  private static Optional<String> nameGivenBy(Class<?> sealed, Class<?> variant) {
+    return subTypesOf(sealed)
         .filter(each -> each.value() == variant && !each.name().isEmpty())
         .map(JsonSubTypes.Type::name)
-        .findFirst()
-        .orElse(of(variant).typeName);
+        .findFirst();
+  }
+
+  private static Stream<JsonSubTypes.Type> subTypesOf(Class<?> sealed) {
+    return Stream.ofNullable(sealed.getAnnotation(JsonSubTypes.class))
+        .flatMap(all -> Stream.of(all.value()));
+  }
+
+  /** Whether Jackson would take the discriminator, or a variant's name, from another interface. */
+  private boolean hasVariantsNamedElsewhere() {
+    boolean inheritsDiscriminator =
+        !type.isAnnotationPresent(JsonTypeInfo.class)
+            && above(type).anyMatch(it -> !of(it).discriminator.equals(discriminator));
+    return inheritsDiscriminator
+        || Stream.concat(above(type), below(type))
+            .flatMap(JsonNames::subTypesOf)
+            .filter(it -> it.value().isRecord() && type.isAssignableFrom(it.value()))
+            .filter(it -> !it.name().isEmpty() && nameGivenBy(type, it.value()).isEmpty())
+            .anyMatch(it -> !it.name().equals(of(it.value()).typeName));
+  }
+
+  /** Whether an interface has an annotation by which Jackson would change this type's fields. */
+  private boolean inheritsAnnotations() {
+    var own = inheritableOf(type).toList();
+    return above(type).flatMap(this::inheritableOf).anyMatch(it -> !own.contains(it));
+  }
+
+  /** Names each such annotation together with the accessor that it is on, if any. */
+  private Stream<String> inheritableOf(Class<?> owner) {
+    var onAccessors =
+        Stream.of(owner.getDeclaredMethods())
+            .filter(it -> it.getParameterCount() == 0 && !Modifier.isStatic(it.getModifiers()))
+            .flatMap(it -> changingFields(it.getName(), it));
+    return Stream.concat(changingFields("", owner), onAccessors);
+  }
+
+  private Stream<String> changingFields(String member, AnnotatedElement element) {
+    return on(element)
+        .filter(
+            it ->
+                switch (it.annotationType().getSimpleName()) {
+                  case "JsonIgnore" ->
+                      members.stream().map(Field::getName).anyMatch(member::equals);
+                  case "JsonIgnoreProperties" -> element == type || !strings(it, "value").isEmpty();
+                  case "JsonTypeInfo", "JsonSubTypes" -> !member.isEmpty();
+                  default -> true;
+                })
+        .map(it -> member + "@" + it.annotationType().getSimpleName());
+  }
+
+  private static Stream<Class<?>> above(Class<?> type) {
+    return Stream.of(type.getInterfaces()).flatMap(it -> Stream.concat(Stream.of(it), above(it)));
+  }
+
+  private static Stream<Class<?>> below(Class<?> type) {
+    return Stream.ofNullable(type.getPermittedSubclasses())
+        .flatMap(Stream::of)
+        .flatMap(it -> Stream.concat(Stream.of(it), below(it)));
   }
 
   private void onClass(Annotation annotation) {
     var value = strings(annotation, "value");
     switch (annotation.annotationType().getSimpleName()) {
-      case "JsonSubTypes" -> {}
+      case "JsonSubTypes" ->
+          custom |= subTypesOf(type).anyMatch(it -> !strings(it, "names").isEmpty());
       case "JsonIgnoreProperties" ->
           custom |= members.stream().map(Field::getName).anyMatch(value::contains);
       case "JsonTypeName" -> value.forEach(name -> typeName = name);
@@ -183,7 +248,10 @@ final class JsonNames {
 
   private static Stream<Annotation> on(AnnotatedElement element) {
     return Stream.of(element.getDeclaredAnnotations())
-        .filter(each -> LIBRARIES.stream().anyMatch(each.annotationType().getName()::startsWith))
+        .filter(
+            each ->
+                LIBRARIES.stream().anyMatch(each.annotationType().getName()::startsWith)
+                    || each.annotationType().isAnnotationPresent(JacksonAnnotationsInside.class))
         .filter(each -> !HARMLESS.contains(each.annotationType().getSimpleName()));
   }
 

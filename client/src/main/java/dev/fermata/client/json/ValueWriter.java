@@ -34,7 +34,7 @@ final class ValueWriter {
       return json;
     } else if (Scalars.includes(value.getClass())) {
       return Scalars.write(value);
-    } else if (value instanceof Record && !JsonNames.of(value.getClass()).isCustom()) {
+    } else if (value instanceof Record && !isCustom(value.getClass(), declared.getRawClass())) {
       return record(value, declared, depth + 1);
     } else if (value instanceof Enum<?> it && !JsonNames.of(it.getDeclaringClass()).isCustom()) {
       return NODES.textNode(JsonNames.of(it.getDeclaringClass()).nameOf(it.name()));
@@ -46,6 +46,11 @@ final class ValueWriter {
       return map(map, declared, depth + 1);
     }
     return Trees.JACKSON.valueToTree(value);
+  }
+
+  private static boolean isCustom(Class<?> record, Class<?> declared) {
+    return JsonNames.of(record).isCustom()
+        || (Records.isSealedInterface(declared) && JsonNames.of(declared).isCustom());
   }
 
   private static JsonNode record(Object record, JavaType declared, int depth) {

@@ -171,6 +171,15 @@ public final class ClassFiles {
     }
   }
 
+  /** No other annotation's class is needed, but a host must see what one of these stands for. */
+  private static boolean isBundle(ClassReader annotation) {
+    var type = new ClassNode();
+    annotation.accept(type, ClassReader.SKIP_CODE);
+    return type.visibleAnnotations != null
+        && type.visibleAnnotations.stream()
+            .anyMatch(it -> it.desc.endsWith("/JacksonAnnotationsInside;"));
+  }
+
   private void collect(Class<?> root, Host host, boolean withNests) {
     var pending = new ArrayDeque<String>();
     var noteNames =
@@ -203,7 +212,7 @@ public final class ClassFiles {
         if (in != null) { // The loader reports a missing class where it is used.
           byte[] bytes = in.readAllBytes();
           var reader = new ClassReader(bytes);
-          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0) { // Annotations are not needed.
+          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0 || isBundle(reader)) {
             files.put(name, bytes);
             reader.accept(new UsedClasses(noteNames, withNests), 0);
           }

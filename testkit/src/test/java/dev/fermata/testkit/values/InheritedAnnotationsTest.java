@@ -2,13 +2,20 @@ package dev.fermata.testkit.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.fermata.client.json.JsonValues;
 import dev.fermata.core.workflow.binding.TypeCheck;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What Jackson would take from a supertype is refused, unless it would change nothing. */
@@ -53,6 +60,31 @@ class InheritedAnnotationsTest {
   sealed interface Vehicle {}
 
   record Van() implements Vehicle {}
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @JacksonAnnotationsInside
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  @interface Snake {}
+
+  @Snake
+  record Bundled(long discountCents) {}
+
+  @Test
+  void aBundleOfAnnotationsIsRefused() {
+    assertThat(problem(Bundled.class)).contains("Snake on Bundled");
+  }
+
+  @Test
+  void theClientLeavesToJacksonWhatADeployRefuses() {
+    for (var value : List.of(new Inheriting(300), new Bundled(300))) {
+      var json = JsonValues.toJson(value);
+      assertThat(json).hasToString("{\"discount_cents\":300}");
+      assertThat(JsonValues.fromJson(json, value.getClass())).isEqualTo(value);
+    }
+    record Order(Payment by, Transfer back) {}
+    assertThat(JsonValues.toJson(new Order(new Sepa(), new Sepa())).findValuesAsText("kind"))
+        .containsExactly("sepa", "sepa");
+  }
 
   @Test
   void oneOnAnInterfaceIsRefused() {

@@ -33,6 +33,8 @@ final class JsonAnnotations {
   private static final List<String> LIBRARIES =
       List.of("com.fasterxml.jackson.", "tools.jackson.", "com.google.gson.", "jakarta.json.");
 
+  private static final String OLD_JSON_B = "javax.json.";
+
   /** These change nothing about the JSON's content. */
   private static final Set<String> HARMLESS =
       Set.of("JsonPropertyOrder", "JsonPropertyDescription", "JsonClassDescription");
@@ -76,7 +78,7 @@ final class JsonAnnotations {
     if (own != null) {
       retired.addAll(List.of(own.value()));
     }
-    classFile(type).ifPresent(this::read);
+    classFile(type.getName()).ifPresent(this::read);
     if (!type.isInterface()) {
       supertypesOf(type).forEach(this::refuseInherited);
     }
@@ -312,23 +314,38 @@ final class JsonAnnotations {
         .toList();
   }
 
-  private static List<Annotation> on(AttributedElement element) {
-    return ofLibraries(
-        element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
-            .flatMap(attribute -> attribute.annotations().stream()));
+  private List<Annotation> on(AttributedElement element) {
+    return ofLibraries(allOn(element));
   }
 
-  private static List<Annotation> ofLibraries(Stream<Annotation> annotations) {
+  private static Stream<Annotation> allOn(AttributedElement element) {
+    return element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+        .flatMap(attribute -> attribute.annotations().stream());
+  }
+
+  private List<Annotation> ofLibraries(Stream<Annotation> annotations) {
     return annotations
-        .filter(
-            annotation ->
-                LIBRARIES.stream()
-                    .anyMatch((annotation.classSymbol().packageName() + ".")::startsWith))
+        .filter(it -> isKnown(it) || nameOf(it).startsWith(OLD_JSON_B) || isBundle(it))
         .toList();
   }
 
+  private static boolean isKnown(Annotation annotation) {
+    return LIBRARIES.stream().anyMatch((annotation.classSymbol().packageName() + ".")::startsWith);
+  }
+
+  /** Whether it is one of the program's own that stands for some of Jackson's. */
+  private boolean isBundle(Annotation annotation) {
+    return classFile(nameOf(annotation)).stream()
+        .flatMap(JsonAnnotations::allOn)
+        .anyMatch(it -> nameOf(it).equals("JacksonAnnotationsInside"));
+  }
+
+  /** It is qualified unless the annotation is of a library that is obeyed. */
   private static String nameOf(Annotation annotation) {
-    return annotation.classSymbol().displayName();
+    var symbol = annotation.classSymbol();
+    return isKnown(annotation) || symbol.packageName().isEmpty()
+        ? symbol.displayName()
+        : symbol.packageName() + "." + symbol.displayName();
   }
 
   private static List<AnnotationValue> values(Annotation annotation, String element) {
@@ -357,9 +374,9 @@ final class JsonAnnotations {
     return strings;
   }
 
-  private static Optional<ClassModel> classFile(Class<?> type) {
+  private Optional<ClassModel> classFile(String name) {
     var loader = type.getClassLoader();
-    var path = type.getName().replace('.', '/') + ".class";
+    var path = name.replace('.', '/') + ".class";
     try (var in = loader == null ? null : loader.getResourceAsStream(path)) {
       return in == null ? Optional.empty() : Optional.of(ClassFile.of().parse(in.readAllBytes()));
     } catch (IOException e) {
