@@ -147,6 +147,7 @@ public final class Backups {
             Origin.newBuilder()
                 .setCluster(view.getCluster())
                 .setInitialShards(view.getInitialShards()))
+        .addAllAncestors(RestoredPositions.ancestorsOf(view))
         .setShards(Groups.shardCount(view))
         .setReplicas(view.getReplicasPerShard())
         .setFormat(view.getRequiredFormat())
@@ -234,6 +235,7 @@ public final class Backups {
   private void finish(Manifest manifest) {
     var restored =
         Restored.newBuilder()
+            .addAllAncestors(manifest.getAncestorsList())
             .putAllTypes(manifest.getTypesMap())
             .putAllGrants(manifest.getGrantsMap())
             .putAllServices(manifest.getServicesMap())

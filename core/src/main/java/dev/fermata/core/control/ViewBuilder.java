@@ -265,6 +265,7 @@ final class ViewBuilder {
       if (restored.hasAutoSplit()) {
         setAutoSplit(AutoSplitter.forFounders(restored.getAutoSplit(), List.copyOf(nodes())));
       }
+      next.clearAncestors().addAllAncestors(restored.getAncestorsList());
       if (restored.hasBackupOffset()) {
         next.setBackupOffset(restored.getBackupOffset());
       }

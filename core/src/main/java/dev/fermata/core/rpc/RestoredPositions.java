@@ -1,8 +1,11 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.schema.Ancestor;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +33,8 @@ public final class RestoredPositions {
    * An epoch may name an entry that was never committed, and so lie beyond a later leader's log.
    */
   private static final long MAX_UNCOMMITTED_ENTRIES = 1 << 14;
+
+  private static final int MAX_ANCESTORS = 100;
 
   private RestoredPositions() {}
 
@@ -72,15 +77,24 @@ public final class RestoredPositions {
 
   /**
    * Whether the position may come from a history that this cluster does not continue. It knows its
-   * own positions, its predecessor's up to the backup, and the beginning of all histories.
+   * own positions, its ancestors' up to their backups, and the beginning of all histories.
    */
   public static boolean mayBeLost(Position position, Position now, View view) {
-    var backup = view.getOrigin().getPosition();
-    boolean offsetIsKnown =
-        view.hasBackupOffset() || Long.compareUnsigned(backup.getTerm(), GENERATION) < 0;
     return !position.equals(Position.getDefaultInstance())
         && isForeign(position, now, view)
-        && !(offsetIsKnown && isBetween(view.getBackupOffset(), position, backup));
+        && ancestorsOf(view).stream()
+            .noneMatch(it -> isBetween(it.getOffset(), position, it.getLast()));
+  }
+
+  /** The last clusters whose histories this one continues, as far as their offsets are known. */
+  public static List<Ancestor> ancestorsOf(View view) {
+    var all = new ArrayList<>(view.getAncestorsList());
+    var backup = view.getOrigin().getPosition();
+    if (view.hasOrigin()
+        && (view.hasBackupOffset() || Long.compareUnsigned(backup.getTerm(), GENERATION) < 0)) {
+      all.add(Ancestor.newBuilder().setOffset(view.getBackupOffset()).setLast(backup).build());
+    }
+    return all.subList(Math.max(0, all.size() - MAX_ANCESTORS), all.size());
   }
 
   /** Whether a cluster with this offset can have given out the position, up to its latest one. */

@@ -187,6 +187,21 @@ class RestoreFaultsTest {
     }
   }
 
+  @Test
+  void aPositionOutlastsSeveralRestoresInARow() {
+    var first = note("first");
+    var lost = new ArrayList<Position>();
+    for (int restores = 1; restores <= 3; restores++) {
+      var backup = backUp();
+      lost.add(note("lost"));
+      restore(backup);
+      note("kept " + restores);
+
+      assertThat(done(changesAfter(first)).commits()).hasSize(restores);
+      lost.forEach(position -> assertRefused(changesAfter(position), Why.GONE));
+    }
+  }
+
   /** Nothing is restored: each cluster is lost, and an empty one takes its place. */
   @Test
   void aClusterThatIsFoundedAnewAcceptsNoPositionOrCursorOfTheOneBefore() {
