@@ -19,6 +19,8 @@ No public method gives the colours, so this reads and writes private fields of t
 - A tree of our own must be a `TreeMap` with all its views: about a thousand lines.
 - Probing with a comparator shows the depths, but not the colours that decide later rotations.
 - Refusing to save any tree with a comparator would pause sound programs.
+- A renamed copy of the JDK's tree, loaded with the program, would be no `TreeMap` to the JDK's own methods.
+- `--add-opens` would be a flag that every user's tests must pass. `Unsafe` costs them only a warning, which Protobuf causes anyway.
 
 ## Test
 
