@@ -103,9 +103,7 @@ public final class WorkflowText {
           "starving",
           "%s rewinds in a row have brought it no further, since %s/%s keeps changing"
               .formatted(
-                  starving.path("rewinds"),
-                  starving.path("channel").asText(),
-                  starving.path("key").asText()));
+                  starving.path("rewinds"), channelOf(starving), starving.path("key").asText()));
     }
     if (workflow.has("malformed")) {
       var last = workflow.path("malformed");
@@ -115,7 +113,7 @@ public final class WorkflowText {
               .formatted(
                   last.path("count"),
                   last.path("tuple").asText(),
-                  last.path("channel").asText(),
+                  channelOf(last),
                   last.path("key").asText(),
                   last.path("problem").asText()));
     }
@@ -212,6 +210,11 @@ public final class WorkflowText {
     return ".".repeat(from) + "=".repeat(until - from + 1) + ".".repeat(BAR_COLUMNS - 1 - until);
   }
 
+  private static String channelOf(JsonNode place) {
+    var owner = place.hasNonNull("namespace") ? place.path("namespace").asText() + "/" : "";
+    return owner + place.path("channel").asText();
+  }
+
   private static String effects(JsonNode summary) {
     var table = new Table();
     for (var effect : summary.path("staged")) {
@@ -221,7 +224,7 @@ public final class WorkflowText {
               .formatted(
                   effect.path("change").asLong(),
                   effect.path("tuple").asText(),
-                  effect.path("channel").asText(),
+                  channelOf(effect),
                   effect.path("key").asText()));
     }
     for (var reservation : summary.path("reservations")) {
@@ -231,7 +234,7 @@ public final class WorkflowText {
               .formatted(
                   reservation.path("count").asLong(),
                   reservation.path("tuple").asText(),
-                  reservation.path("channel").asText(),
+                  channelOf(reservation),
                   reservation.path("key").asText(),
                   reservation.path("millis").asLong(),
                   reservation.path("event").asLong()));

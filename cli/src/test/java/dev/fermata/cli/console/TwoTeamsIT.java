@@ -92,6 +92,19 @@ class TwoTeamsIT {
   }
 
   @Test
+  void soIsAGrantedChannelThatAWorkflowHasChanged() {
+    buying.admin().grant("wares", "default", "put");
+    others.transact(
+        "gift", new Transaction().put("buying", "wares", "k", Map.of("name", "teapot"), 1));
+
+    browser
+        .open(url + "/#/workflow?id=gift")
+        .click("buying/wares/k")
+        .hides("Branches")
+        .shows("teapot");
+  }
+
+  @Test
   void backShowsAListAsItIsNow() {
     startInBoth("po-3");
     browser.open(url + "/#/workflows?prefix=po-3").click("po-3").click("Cancel").confirm();

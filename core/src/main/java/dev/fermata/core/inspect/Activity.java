@@ -65,7 +65,7 @@ public record Activity(
             .map(
                 hot ->
                     new HotChannel(
-                        namespace.owns(hot.channel) ? null : Namespace.of(hot.channel).name(),
+                        namespace.otherOwnerOf(hot.channel),
                         namespace.label(hot.channel),
                         hot.key,
                         hot.attemptsPerSecond))

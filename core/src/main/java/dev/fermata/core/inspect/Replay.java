@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Export;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.TracedReplay;
 import dev.fermata.core.workflow.TracedReplay.Request;
@@ -125,7 +126,7 @@ public record Replay(TracedReplay run, Optional<String> difference) {
     return one.staged().stream()
         .filter(delta -> !theirs.contains(delta))
         .findFirst()
-        .map(delta -> WorkflowSummary.Effect.of(delta).toString());
+        .map(delta -> WorkflowSummary.Effect.of(delta, Namespace.DEFAULT).toString());
   }
 
   private static Optional<String> differ(@Nullable Ending before, @Nullable Ending now) {

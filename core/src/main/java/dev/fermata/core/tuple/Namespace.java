@@ -86,6 +86,11 @@ public final class Namespace {
     return name == null ? this : named(name);
   }
 
+  /** The name of the namespace that this belongs to, or null if that is this one. */
+  public @Nullable String otherOwnerOf(String stored) {
+    return owns(stored) ? null : of(stored).name();
+  }
+
   public boolean owns(String stored) {
     return isDefault() ? prefixLength(stored) == 0 : stored.startsWith(prefix);
   }

@@ -58,6 +58,7 @@ final class MalformedTuples {
     unreported =
         Malformed.newBuilder()
             .setCount(unreported.getCount() + 1)
+            .setNamespace(channel.namespace().orElse(""))
             .setChannel(channel.name())
             .setKey(channel.key())
             .setTuple(Descriptions.clip(tuple))

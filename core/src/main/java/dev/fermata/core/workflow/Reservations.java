@@ -352,7 +352,7 @@ final class Reservations {
 
   /** Describes the tickets that the workflow's branches were granted. */
   Stream<WorkflowSummary.Reservation> granted() {
-    return confirms().flatMap(WorkflowSummary.Reservation::of);
+    return confirms().flatMap(it -> WorkflowSummary.Reservation.of(it, interpreter.namespace()));
   }
 
   private Stream<Confirm> confirms() {

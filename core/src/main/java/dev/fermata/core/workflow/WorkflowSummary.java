@@ -40,14 +40,21 @@ public record WorkflowSummary(
    * @param event the grant, from which it lasts for {@code millis}
    */
   public record Reservation(
-      String channel, String key, String tuple, long count, long event, long millis) {
-    static Stream<Reservation> of(Confirm granted) {
+      @Nullable String namespace,
+      String channel,
+      String key,
+      String tuple,
+      long count,
+      long event,
+      long millis) {
+    static Stream<Reservation> of(Confirm granted, Namespace own) {
       var ticket = granted.getTicket();
       var channel = ticket.getId().getChannel();
       return ticket.getRowsList().stream()
           .map(
               row ->
                   new Reservation(
+                      own.otherOwnerOf(channel.getName()),
                       Namespace.localName(channel.getName()),
                       channel.getKey(),
                       Descriptions.clip(row.getTuple()),
@@ -102,10 +109,12 @@ public record WorkflowSummary(
   public record Entry(long event, int branch, Need need, String outcome, @Nullable String time) {}
 
   /** Copies of a tuple that a commit would put or, below zero, take. */
-  public record Effect(String channel, String key, String tuple, long change) {
-    public static Effect of(Delta delta) {
+  public record Effect(
+      @Nullable String namespace, String channel, String key, String tuple, long change) {
+    public static Effect of(Delta delta, Namespace own) {
       var channel = delta.getChannel();
       return new Effect(
+          own.otherOwnerOf(channel.getName()),
           Namespace.localName(channel.getName()),
           channel.getKey(),
           Descriptions.clip(delta.getTuple()),

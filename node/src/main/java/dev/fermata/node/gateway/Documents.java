@@ -116,6 +116,9 @@ final class Documents {
       var malformed = status.getMalformed();
       json.writeObjectFieldStart("malformed");
       json.writeNumberField("count", malformed.getCount());
+      if (!malformed.getNamespace().isEmpty()) {
+        json.writeStringField("namespace", malformed.getNamespace());
+      }
       json.writeStringField("channel", malformed.getChannel());
       json.writeStringField("key", malformed.getKey());
       json.writeStringField("tuple", malformed.getTuple());
@@ -132,9 +135,13 @@ final class Documents {
     if (Starvation.isStarving(status)) {
       json.writeObjectFieldStart("starving");
       json.writeNumberField("rewinds", status.getSetbacks().getCount());
-      json.writeStringField(
-          "channel", Namespace.localName(status.getSetbacks().getChannel().getName()));
-      json.writeStringField("key", status.getSetbacks().getChannel().getKey());
+      var channel = status.getSetbacks().getChannel();
+      var owner = Namespace.of(status.getWorkflow()).otherOwnerOf(channel.getName());
+      if (owner != null) {
+        json.writeStringField("namespace", owner);
+      }
+      json.writeStringField("channel", Namespace.localName(channel.getName()));
+      json.writeStringField("key", channel.getKey());
       json.writeEndObject();
     }
     if (status.hasPaused()) {

@@ -38,6 +38,13 @@ export const agreed = (question) => confirm(`${question}\n\nNamespace: ${documen
 
 export const link = (page, parameters, ...children) => h('a', { href: address(page, parameters) }, ...children);
 
+/** A link to a channel's tuples, which may be in another namespace than the page. */
+export function tuplesLink({ namespace, channel, key }) {
+  const isOwn = !namespace || namespace === document.querySelector('#namespace').textContent;
+  const href = address('tuples', { channel, key });
+  return h('a', { href: isOwn ? href : inNamespace(namespace, href) }, `${isOwn ? '' : `${namespace}/`}${channel}/${key}`);
+}
+
 /** A heading that ends in # is over numbers. A row is a list of cells, or an element. */
 export function table(headings, rows) {
   const className = (column) => (headings[column].endsWith('#') ? 'number' : '');

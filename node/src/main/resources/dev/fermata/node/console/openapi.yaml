@@ -1375,6 +1375,7 @@ components:
           type: object
           required: [rewinds, channel, key]
           properties:
+            namespace: { type: [string, 'null'], description: Only for a channel of another namespace. }
             rewinds: { type: integer }
             channel: { type: string }
             key: { type: string }
@@ -1383,6 +1384,7 @@ components:
           type: object
           required: [count, channel, key, tuple, problem]
           properties:
+            namespace: { type: [string, 'null'], description: Only for a channel of another namespace. }
             count: { type: integer }
             channel: { type: string }
             key: { type: string }
@@ -1523,6 +1525,7 @@ components:
             type: object
             required: [channel, key, tuple, change]
             properties:
+              namespace: { type: [string, 'null'], description: Only for a channel of another namespace. }
               channel: { type: string }
               key: { type: string }
               tuple: { type: string }
@@ -1534,6 +1537,7 @@ components:
             type: object
             required: [channel, key, tuple, count, event, millis]
             properties:
+              namespace: { type: [string, 'null'], description: Only for a channel of another namespace. }
               channel: { type: string }
               key: { type: string }
               tuple: { type: string }

@@ -2,7 +2,7 @@
 
 import { get } from './api.js';
 import { callTable } from './calls.js';
-import { badge, button, card, code, count, div, h, link, note, span, table, time, view, warning } from './dom.js';
+import { badge, button, card, code, count, div, h, note, span, table, time, tuplesLink, view, warning } from './dom.js';
 import { repairs } from './repairs.js';
 import { labelLinks } from './workflows.js';
 
@@ -64,12 +64,12 @@ function summary(workflow, repair) {
       `Branch ${failed.branch}${failed.count > 1 ? ` (and ${count(failed.count - 1)} more)` : ''} failed at ${failed.detail}`),
     starving && h('p', { className: 'warning' },
       `It is starving: ${count(starving.rewinds)} rewinds in a row have brought it no further, since `,
-      link('tuples', { channel: starving.channel, key: starving.key }, `${starving.channel}/${starving.key}`),
+      tuplesLink(starving),
       ' keeps changing.'),
     malformed && h('p', { className: 'warning' },
       `It has passed over ${count(malformed.count)} malformed ${malformed.count === 1 ? 'tuple' : 'tuples'}. The last was `,
       code(malformed.tuple), ' on ',
-      link('tuples', { channel: malformed.channel, key: malformed.key }, `${malformed.channel}/${malformed.key}`),
+      tuplesLink(malformed),
       `: ${malformed.problem}.`));
 }
 
@@ -167,9 +167,9 @@ function incident({ resumes, rewinds, undone, worker, migratedTo, retried }) {
 
 function effects({ staged, claims, omitted }, state) {
   const title = { running: 'Staged effects', committed: 'Committed effects', aborted: 'Discarded effects' }[state];
-  const rows = staged.map(({ change, channel, key, tuple }) => [
+  const rows = staged.map(({ change, tuple, ...place }) => [
     span(change < 0 ? 'taken' : 'put', change < 0 ? '−' : '+', JSON.stringify(change).replace('-', '')),
-    [link('tuples', { channel, key }, `${channel}/${key}`), div('note', code(tuple))],
+    [tuplesLink(place), div('note', code(tuple))],
   ]);
   return card(title,
     rows.length > 0 ? table(['Copies#', 'Channel and tuple'], rows) : note('None.'),
@@ -182,11 +182,11 @@ function effects({ staged, claims, omitted }, state) {
 }
 
 function reservations({ reservations: all = [], journal: entries }) {
-  const rows = all.map(({ channel, key, tuple, count: copies, event, millis }) => {
+  const rows = all.map(({ tuple, count: copies, event, millis, ...place }) => {
     const granted = entries.find((entry) => entry.event === event)?.time;
     return [
       JSON.stringify(copies),
-      [link('tuples', { channel, key }, `${channel}/${key}`), div('note', code(tuple))],
+      [tuplesLink(place), div('note', code(tuple))],
       granted ? time(new Date(Date.parse(granted) + millis).toISOString()) : `${count(millis / 1000)} s after event ${event}`,
     ];
   });
