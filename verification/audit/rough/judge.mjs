@@ -133,9 +133,9 @@ const RULES = {
 
   *'rough-notices'(history) {
     const cases = history.cases('webhook').filter(({ id }) => history.end(id)?.result);
-    // An earlier release named a call by its key, and sent its notice under that key.
+    // A release without Fermata-Call named a call by its key, and sent its notice under that key.
     const upgrade = history.all('fault').find(({ name }) => name === 'stop all for an upgrade');
-    const isOld = (send) => send?.arrived < upgrade?.stopped;
+    const isOld = (send) => send?.arrived < upgrade?.stopped && !send.name;
     let count = 0;
     for (const event of cases) {
       const { id } = event;
