@@ -11,11 +11,16 @@ A model that wrote none of the code found seven ways in which a migration moved 
 | | The records, for the tuples that it names | `RecordedFinding` |
 | | The records, for those that it does not | `Premises`, which cuts the journal |
 | | The typed patterns and the staged tuples | The claims, or `Premises` where there are none ([912](bugs/912-migration-keeps-a-false-timeout.md), [917](bugs/917-migrated-report-misses-tuples.md)) |
+| | The code of the records, where it is made again | `Premises` ([991](bugs/991-migration-into-a-conflict.md)) |
+| A reply | The calls before it | `AskedQuestions`, or `ReplyCheck` if it comes later ([993](bugs/993-migration-moves-a-reply.md)) |
 | An answer | Its record | The replay, or `UnreadAnswers` beyond it ([916](bugs/916-migration-skips-a-cut-off-answer.md)) |
 | | The same, if it comes meanwhile | The compare-and-set ([911](bugs/911-post-races-a-migration.md)) |
+| | The terms under which it was recorded | `AnswerTerms` ([990](bugs/990-migration-invents-an-answer.md)) |
 | A deed | Its operation and request | Its key |
 | | Its timeout, retries and notice | `termsOf` |
-| | Its business key | `BusinessKeys` ([915](bugs/915-migration-changes-a-business-key.md), [928](bugs/928-retry-changes-the-key.md)) |
+| | Its business key | `BusinessKeys` ([915](bugs/915-migration-changes-a-business-key.md), [928](bugs/928-retry-changes-the-key.md), [1150](bugs/1150-question-becomes-a-keyed-deed.md)) |
+
+The first version of this table lacked three rows, and another model found each. We had listed what the journal holds. The rows that were missing are what decides an input and leaves no event: a call's terms, a call that is still open, and a constructor. A second rule came with them: **what the old program cannot tell is not taken to be the same** ([1330](bugs/1330-migration-trusts-what-it-cannot-compare.md)).
 
 ## What lost
 
@@ -25,7 +30,9 @@ A model that wrote none of the code found seven ways in which a migration moved 
 
 ## What is left
 
-Beyond the point at which the old program diverges, or if it is too costly to replay, there is nothing to compare premises and keys with. The checks that need only the new program still apply there.
+Labels and progress are not compared, though a rewind counts them among what a reply may answer. The manual says that a fix may change them freely, and comparing them would refuse a new label to every workflow that has had a message. So a yes to a price that was shown only as progress survives a fix of that price.
+
+A retry policy may change after a failure, since that failure really came, and `retry` is there for it.
 
 ## Why the simulation missed them
 

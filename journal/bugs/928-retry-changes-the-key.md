@@ -14,7 +14,7 @@ A call that is reopened is built from what the present program asks. A rewind th
 
 A deed's facts keep its first business key, or that it had none, and the worker puts that back whenever it sends the call again. The refusal of [915](915-migration-changes-a-business-key.md) alone would not do: no replay reaches a deed that a rewind has cut off. Keeping the key in the home's delivery would have changed what old log entries do.
 
-For a deed of an earlier release, the migration takes the key from the old program's replay. If a rewind has also cut that deed off, its key is not known, and it gets the new program's.
+For a deed of an earlier release, the migration takes the key from the old program's replay. If a rewind has also cut that deed off, its key is not known, and [the migration is refused](1330-migration-trusts-what-it-cannot-compare.md).
 
 ## Test
 

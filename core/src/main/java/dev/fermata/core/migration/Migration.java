@@ -2,10 +2,12 @@ package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.home.state.Answers;
 import dev.fermata.core.home.state.Phase;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
@@ -20,6 +22,8 @@ import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,6 +159,7 @@ final class Migration {
                 found.getHistory().toBuilder()
                     .setMaxCheckpointBytes(migrator.supervisor.maxCheckpointBytes()))
             .setFacts(found.getMigrationFacts())
+            .addAllPosted(postedAnswersOf(found))
             .setAllowRepeats(options.allowRepeats())
             .setPausedAs(found.getStatus().getPaused().getReason())
             .setWallMillis(migrator.loop.wallMillis());
@@ -172,6 +177,14 @@ final class Migration {
     migrator.programLoader.load(
         found.getHistory().getStart().getProgram(),
         old -> replay(old, question.clone().setBaselineOnly(true).build(), decide, interrupted));
+  }
+
+  private static List<ByteString> postedAnswersOf(Extracted found) {
+    var receipts = Set.copyOf(found.getMigrationFacts().getReceiptsList());
+    return found.getHistory().getAnswersList().stream()
+        .filter(it -> !receipts.isEmpty() && receipts.contains(Answers.receipt(it)))
+        .map(Answer::getCall)
+        .toList();
   }
 
   /** The replay comes after all the lane's work for running workflows. */

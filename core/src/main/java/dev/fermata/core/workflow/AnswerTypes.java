@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.continuations.loader.HostCall;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The names of the records that a program declares as its operations' answers. An operation goes by
@@ -15,21 +17,22 @@ import java.util.TreeSet;
  */
 final class AnswerTypes {
   private final Map<String, Set<String>> byOperation = new TreeMap<>();
+  private final Set<String> headerReaders = new TreeSet<>();
 
   /**
    * @param records any of these may be the answer of an operation whose class is no literal
    */
-  AnswerTypes(List<HostCall> calls, Collection<String> records) {
+  AnswerTypes(List<HostCall> calls, Collection<? extends Class<?>> records) {
     for (var call : calls) {
       if (call.owner().equals(Operation.class.getName())
           && (call.method().equals("of") || call.method().equals("<init>"))) {
         var literals = call.literals();
         if (literals.isEmpty() || !(literals.getLast() instanceof Class<?> answer)) {
-          records.forEach(record -> add(record, record));
+          records.forEach(record -> add(record.getName(), record));
         } else if (literals.size() == 3) {
-          add(literals.get(0) + "/" + literals.get(1), answer.getName());
+          add(literals.get(0) + "/" + literals.get(1), answer);
         } else {
-          add(answer.getName(), answer.getName());
+          add(answer.getName(), answer);
         }
       }
     }
@@ -47,7 +50,17 @@ final class AnswerTypes {
     return named.isEmpty() ? List.copyOf(byOperation.keySet()) : named;
   }
 
-  private void add(String operation, String record) {
-    byOperation.computeIfAbsent(operation, _ -> new TreeSet<>()).add(record);
+  /** The operations that have a record with a header among its components. */
+  Set<String> headerReaders() {
+    return headerReaders;
+  }
+
+  private void add(String operation, Class<?> record) {
+    byOperation.computeIfAbsent(operation, _ -> new TreeSet<>()).add(record.getName());
+    if (record.isRecord()
+        && Stream.of(record.getRecordComponents())
+            .anyMatch(it -> it.isAnnotationPresent(Http.Header.class))) {
+      headerReaders.add(operation);
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.fermata.core.workflow.matching.Want;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the event from which a migrated workflow must read the space again.
@@ -21,7 +22,9 @@ import java.util.List;
  * snapshot, so that is in doubt.
  *
  * <p>So is a finding that says too little for another record: a count, which names no tuples, and a
- * match that a new constructor may decide otherwise.
+ * match that a new constructor may decide otherwise. The code of its records is among its premises.
+ *
+ * <p>Premises that the old program cannot tell count as other ones.
  */
 final class Premises {
   private static final long NEVER = Long.MAX_VALUE;
@@ -29,14 +32,15 @@ final class Premises {
   private final Execution execution;
   private final MigrationBaseline old;
   private final List<Long> hashes = new ArrayList<>();
-
-  /** For each finding at a snapshot that says too little, its records. */
-  private final List<Class<?>> countedRecords = new ArrayList<>();
+  private final Map<Class<?>, Long> hashesOfCode = new HashMap<>();
 
   private long firstSnapshot = NEVER;
   private long firstInDoubt = NEVER;
   private long firstChanged = NEVER;
   private String changedChannel = "";
+
+  /** Whether a finding is in doubt that the old program has not replayed. */
+  private boolean hasUnknownPremises;
 
   /**
    * @param old has no premises beyond the events that the old program could replay
@@ -58,13 +62,12 @@ final class Premises {
     }
 
     int index = hashes.size();
-    hashes.add(hashOf(match, finding));
-    boolean changed = index < old.getPremisesCount() && old.getPremises(index) != hashes.getLast();
     boolean saysTooLittle = saysTooLittle(match, finding);
-    if (saysTooLittle && finding.hasSnapshot()) {
-      match.asked().forEach(want -> countedRecords.add(want.pattern().channel().type()));
-    }
-    if (saysTooLittle || (changed && isUnclaimedAbsence(match, finding))) {
+    hashes.add(hashOf(match, finding) + (saysTooLittle ? hashOfRecords(match) : 0));
+    boolean isKnown = index < old.getPremisesCount();
+    boolean changed = isKnown && old.getPremises(index) != hashes.getLast();
+    if (saysTooLittle || ((changed || !isKnown) && isUnclaimedAbsence(match, finding))) {
+      hasUnknownPremises |= !isKnown;
       // A read-only workflow takes a new snapshot, since the old one may be long gone.
       firstInDoubt = Math.min(firstInDoubt, Math.min(firstSnapshot, event));
     }
@@ -95,17 +98,17 @@ final class Premises {
 
   /** Whether this program would find at the snapshot all that the old one has found. */
   boolean readsSnapshotAlike() {
-    return firstChanged == NEVER && hashOfCountedRecords() == old.getCountedRecords();
+    return firstChanged == NEVER && !hasUnknownPremises;
   }
 
   void addTo(MigrationBaseline.Builder baseline) {
-    baseline.addAllPremises(hashes).setCountedRecords(hashOfCountedRecords());
+    baseline.addAllPremises(hashes);
   }
 
-  private long hashOfCountedRecords() {
-    var code = new HashMap<Class<?>, Long>();
-    return countedRecords.stream()
-        .mapToLong(it -> code.computeIfAbsent(it, _ -> Keys.number(Program.hashOfCode(it))))
+  private long hashOfRecords(Wait.Matching match) {
+    return match.asked().stream()
+        .map(want -> want.pattern().channel().type())
+        .mapToLong(it -> hashesOfCode.computeIfAbsent(it, _ -> Keys.number(Program.hashOfCode(it))))
         .reduce(0, Keys::mix);
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
+import dev.fermata.api.Operation;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
 import dev.fermata.continuations.Suspendable;
@@ -291,7 +292,16 @@ public final class Program {
   }
 
   AnswerTypes answerTypes() {
-    return new AnswerTypes(code == null ? List.of() : code.hostCalls(), records.keySet());
+    return new AnswerTypes(code == null ? List.of() : code.hostCalls(), records.values());
+  }
+
+  boolean mayHaveBusinessKeys() {
+    return code != null
+        && code.hostCalls().stream()
+            .anyMatch(
+                it ->
+                    it.method().equals("keyedBy")
+                        || it.owner().equals(Operation.Keys.class.getName()));
   }
 
   /**

@@ -2,11 +2,8 @@ package dev.fermata.testkit.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Answer;
-import dev.fermata.core.schema.Extract;
-import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
@@ -47,12 +44,7 @@ class BeatenTimersTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void anUpgradeDoesNotMissIt(long identity) throws Program.Refused {
-    var extract = Extract.newBuilder().setWorkflow("w").setForMigration(true).build();
-    var lane = versions.cluster.lane();
-    var exporter =
-        new HistoryExporter<Extracted>(
-            lane.router(), versions.cluster.scheduler.newLoop(), extract, _ -> {});
-    var workflow = versions.cluster.scheduler.<Extracted>await(60_000, exporter::fetch).toBuilder();
+    var workflow = versions.extract().toBuilder();
     workflow.getHistoryBuilder().getFactsBuilderList().stream()
         .filter(it -> it.getKind() == Intent.Kind.TIMER)
         .forEach(it -> it.setIdentity(identity));

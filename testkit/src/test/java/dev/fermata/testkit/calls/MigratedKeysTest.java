@@ -3,10 +3,10 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deed keeps its Idempotency-Key, whatever a migration does to its keyedBy. */
 class MigratedKeysTest {
@@ -19,11 +19,13 @@ class MigratedKeysTest {
     cluster.service = _ -> ScriptedCluster.status(504);
   }
 
-  @Test
-  void anOpenCallMustKeepItsBusinessKey() {
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed()", "keyed().question()"})
+  void anOpenCallMustKeepItsBusinessKey(String old) {
     cluster.service = _ -> ScriptedCluster.status(429);
     versions.start(
-        "flow.call(TELL.[[keyed()|keyedBy(Note::text)]].retrying(Retry.upTo(99)), new Note(\"o1\")); return \"paid\";");
+        "flow.call(TELL.[[%s|keyedBy(Note::text)]].retrying(Retry.upTo(99)), new Note(\"o1\")); return \"paid\";"
+            .formatted(old));
 
     assertThat(versions.migrate(false)).contains("another keyedBy for the call desk/tell");
     assertThat(versions.migrate(true)).isEmpty();
@@ -36,6 +38,8 @@ class MigratedKeysTest {
     "[[keyed()|keyedBy(Note::text)]], false",
     "[[keyedBy(Note::text)|keyed()]], false",
     "[[keyed()|keyedBy(Note::text)]], true",
+    "[[keyed().question()|keyedBy(Note::text)]], false",
+    "[[keyed().question()|keyedBy(Note::text)]], true",
     "keyedBy((Note it) -> it.text() + [[1|2]]), true"
   })
   void aCallThatWasGivenUpIsSentAgainUnderItsFirstKey(String keys, boolean isCutOff) {

@@ -20,6 +20,12 @@ class MigratedMatchesTest {
       }
       """;
 
+  private static final String NAMES =
+      """
+      record Name(String text) { Name { [[|%s]] } }
+      static final Channel<Name> NAMES = Channels.named("names", Name.class).at("");
+      """;
+
   private static final String TIMES_OUT = "flow.take(%s, Duration.ofSeconds(1)).isPresent()";
 
   private final Versions versions;
@@ -91,6 +97,32 @@ class MigratedMatchesTest {
         "return \"\" + hold(flow, tell(flow, %s));".formatted(TIMES_OUT.formatted("good()")));
 
     assertThat(versions.migrate(false)).contains("a match on offers that a deed has followed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "flow.count(NAMES) # if (text.isBlank()) throw new IllegalArgumentException();",
+        "flow.tryRead(NAMES.where(Name::text, \"ann\")) # text = text.toLowerCase();"
+      })
+  void soIsAMatchThatANewConstructorMayChange(String match, String fix) {
+    versions.members = NAMES.formatted(fix);
+    versions.put("names", "{'text': 'Ann'}");
+    versions.put("names", "{'text': ''}");
+    versions.start("return \"\" + hold(flow, tell(flow, %s));".formatted(match));
+
+    assertThat(versions.migrate(false)).contains("a match on names that a deed has followed");
+  }
+
+  @Test
+  void aCountByTheSameRecordMayPrecedeADeed() {
+    versions.members = NAMES.formatted("");
+    versions.put("names", "{'text': 'Ann'}");
+    versions.start("return \"[[old|new]] \" + tell(flow, flow.count(NAMES)) + hold(flow, \"\");");
+
+    assertThat(versions.migrate(false)).isEmpty();
+    assertThat(versions.finish()).isEqualTo("new 1");
   }
 
   @Test

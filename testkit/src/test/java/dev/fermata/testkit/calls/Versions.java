@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.Extracted;
+import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
@@ -78,6 +82,12 @@ final class Versions {
     transact("{'take': [{'channel': '%s', 'key': ''}]}".formatted(channel));
   }
 
+  void send(String mailbox, String message) {
+    var messages = cluster.lane().clientService().messages();
+    cluster.<MessageStatus>done(then -> messages.send("w", mailbox, "m", json(message), 0, then));
+    cluster.pass(Duration.ofSeconds(5));
+  }
+
   /** Returns the empty string if the workflow was moved, and else why not. */
   String migrate(boolean allowRepeats) {
     var options = new Migrator.Options(false, allowRepeats);
@@ -85,6 +95,14 @@ final class Versions {
         cluster.done(then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
     var result = results.getFirst();
     return result.kind() == MigrationResult.Kind.MIGRATED ? "" : result.toString();
+  }
+
+  /** What a migration reads of the workflow. */
+  Extracted extract() {
+    var extract = Extract.newBuilder().setWorkflow("w").setForMigration(true).build();
+    var loop = cluster.scheduler.newLoop();
+    var exporter = new HistoryExporter<Extracted>(cluster.lane().router(), loop, extract, _ -> {});
+    return cluster.scheduler.await(60_000, exporter::fetch);
   }
 
   /** Posts an answer to the last call. */
@@ -102,7 +120,7 @@ final class Versions {
     return cluster.result("w");
   }
 
-  private void transact(String body) {
+  void transact(String body) {
     var id = "t" + transactions++;
     cluster.<Status>done(then -> cluster.lane().clientService().transact(id, json(body), then));
     cluster.pass(Duration.ofSeconds(5));

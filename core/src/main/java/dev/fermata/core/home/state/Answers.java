@@ -38,7 +38,7 @@ public final class Answers {
   }
 
   /** Stands for this answer to this call. */
-  static long receipt(Answer answer) {
+  public static long receipt(Answer answer) {
     return receipt(answer.getCall()) ^ checksum(answer.toBuilder().clearCharset().build());
   }
 

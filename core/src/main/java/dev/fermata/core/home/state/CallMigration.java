@@ -25,6 +25,7 @@ record CallMigration(CallTable table, long time) {
                 .setCall(entry.call)
                 .setName(Namespace.localName(report.getService()) + "/" + report.getOperation())
                 .setTerms(entry.delivery.terms())
+                .setBusinessKey(entry.delivery.businessKey())
                 .setAccepted(entry.delivery.stage() == Stage.ACCEPTED)
                 .build());
       }
@@ -53,19 +54,20 @@ record CallMigration(CallTable table, long time) {
       var _ = table.enter(memo, time);
     }
     verdict.getFactsList().forEach(table::setFacts);
-    verdict.getDroppedCallsList().forEach(this::drop);
+    verdict.getDroppedCallsList().forEach(call -> giveUp(call, true));
+    verdict.getLeftQuestionsList().forEach(call -> giveUp(call, false));
     adopt(verdict.getAwaitedList());
     verdict.getDeclaredList().forEach(this::setAnswerType);
     verdict.getNewTermsList().forEach(this::setTerms);
   }
 
-  /** Waives a call. If it has no response, a program that needs it after all makes it again. */
-  private void drop(ByteString call) {
+  /** If the call has no response, a program that needs it after all makes it again. */
+  private void giveUp(ByteString call, boolean waives) {
     var entry = table.find(call);
     if (entry == null || entry.isDetached()) {
       return;
     }
-    entry.waived = true;
+    entry.waived |= waives;
     table.changed(entry);
     if (entry.answer == null) {
       var answer = Answers.of(call, Answer.Kind.CANCELLED).toBuilder().setRepeatable(true);
@@ -101,7 +103,7 @@ record CallMigration(CallTable table, long time) {
       return;
     }
     if (entry.delivery.isTooLateFor(terms)) {
-      drop(entry.call);
+      giveUp(entry.call, true);
       return;
     }
     if (terms.getTimeoutMillis() != entry.delivery.timeoutMillis()) {

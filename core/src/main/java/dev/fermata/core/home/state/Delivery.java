@@ -151,6 +151,10 @@ final class Delivery {
     return MigrationCheck.termsOf(intent);
   }
 
+  String businessKey() {
+    return intent.getBusinessKey() ? intent.getIdempotencyKey() : "";
+  }
+
   String answerType() {
     return intent.getAnswerType();
   }

@@ -58,6 +58,7 @@ public final class HistoryPages {
           .getMigrationFactsBuilder()
           .setRevision(workflow.revision())
           .setUnseenValues(CallMigration.unseenValues(workflow.calls()))
+          .addAllReceipts(workflow.receipts.all())
           .addAllCalls(CallMigration.openCalls(workflow.calls()));
     }
     if (!workflow.isPurged()) {

@@ -39,6 +39,10 @@ final class Receipts {
         calls.hasAnswer(repeat) ? Answers.receipt(repeat) : Answers.receipt(repeat.getCall()));
   }
 
+  List<Long> all() {
+    return List.copyOf(receipts);
+  }
+
   long bytes() {
     return (long) Long.BYTES * receipts.size();
   }

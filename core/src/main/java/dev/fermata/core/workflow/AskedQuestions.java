@@ -1,0 +1,135 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.CallFacts;
+import dev.fermata.core.schema.MigrationBaseline;
+import dev.fermata.core.schema.MigrationQuestion;
+import dev.fermata.core.schema.MigrationVerdict;
+import dev.fermata.core.schema.journal.Event;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule of replies, for migrations: a reply reaches only a program that has made the very calls
+ * which came before it. A journal has no event for a call that is open or cancelled, so a replay
+ * does not show that.
+ *
+ * <p>Later replies are left to the {@link ReplyCheck}. For that, a migration does not waive a
+ * question that may have asked for one.
+ */
+final class AskedQuestions {
+  private final Execution execution;
+  private final MigrationQuestion migration;
+  private final MigrationBaseline old;
+
+  /** By the event of each reply, a hash of the calls before it. */
+  private final Map<Long, Long> atReplies = new TreeMap<>();
+
+  /** The mailbox or channel of the first reply that follows other calls than it did. */
+  private @Nullable String moved;
+
+  /** The same of one that the old program's replay has not reached. */
+  private @Nullable String uncompared;
+
+  /** How many messages the journal delivers. */
+  private int messages;
+
+  AskedQuestions(Execution execution, MigrationQuestion migration) {
+    this.execution = execution;
+    this.migration = migration;
+    old = migration.getBaseline();
+  }
+
+  /** Sees each event of a replay. */
+  void note(Branch branch, Event next) {
+    if (!isReply(branch, next)) {
+      return;
+    }
+    messages += next.getVerb() == Event.Verb.RECEIVE ? 1 : 0;
+    var outputs = execution.interpreter().outputs();
+    long event = execution.journal().position();
+    long calls = outputs.hash() - outputs.reports();
+    atReplies.put(event, calls);
+    if (!old.containsCallsAtReplies(event)) {
+      uncompared = next.getSubject();
+    } else if (moved == null && old.getCallsAtRepliesOrThrow(event) != calls) {
+      moved = next.getSubject();
+    }
+  }
+
+  void addTo(MigrationBaseline.Builder baseline) {
+    baseline.putAllCallsAtReplies(atReplies);
+    for (var call : execution.notes().madeCalls.values()) {
+      if (call.getQuestion() && Outputs.mayAsk(call)) {
+        baseline.addAskingQuestions(call.getCall());
+      } else if (call.getQuestion()) {
+        baseline.addSilentQuestions(call.getCall());
+      }
+    }
+  }
+
+  /** Has the home give up these calls, and the cancelled questions that the new program lacks. */
+  void giveUp(List<CallFacts> missing, MigrationVerdict.Builder verdict) {
+    var leftOut = migration.getAllowRepeats() ? Set.<ByteString>of() : leftOut();
+    var calls = new LinkedHashSet<ByteString>();
+    missing.forEach(call -> calls.add(call.getCall()));
+    calls.addAll(old.getAskingQuestionsList());
+    calls.addAll(old.getSilentQuestionsList());
+    calls.removeIf(execution::hasMade);
+    for (var call : calls) {
+      if (leftOut.contains(call)) {
+        verdict.addLeftQuestions(call);
+      } else {
+        verdict.addDroppedCalls(call);
+      }
+    }
+  }
+
+  /** Of the new program, once it has run as far as it can. */
+  Optional<String> problem() {
+    var leftOut = leftOut();
+    var subject = moved != null || leftOut.isEmpty() ? moved : uncompared;
+    if (subject != null) {
+      return Optional.of(
+          ("The new code asks other questions before a reply on %s, which would count as the reply"
+                  + " to those. Allow repeats if it may.")
+              .formatted(subject));
+    }
+    var run = execution.interpreter();
+    boolean expectsAReply =
+        run.inputs().anyListens()
+            || migration.getHistory().getAnswersList().stream().filter(Answer::hasEnvelope).count()
+                > messages;
+    return expectsAReply && old.getAskingQuestionsList().stream().anyMatch(leftOut::contains)
+        ? Optional.of(
+            "The new code leaves out a question that has been asked, and the next reply may be to"
+                + " that. Allow repeats if it may count all the same.")
+        : Optional.empty();
+  }
+
+  /** The questions that may have asked for a reply, and that the new program has not made. */
+  private Set<ByteString> leftOut() {
+    var silent = Set.copyOf(old.getSilentQuestionsList());
+    var excused = execution.interpreter().outputs().excused();
+    return migration.getHistory().getFactsList().stream()
+        .filter(it -> it.getQuestion() && !it.getWaived() && !excused.contains(it.getIdentity()))
+        .map(CallFacts::getCall)
+        .filter(call -> !silent.contains(call) && !execution.hasMade(call))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isReply(Branch branch, Event next) {
+    if (next.hasFinding() && branch.waitingFor instanceof Wait.Matching match) {
+      var run = execution.interpreter();
+      return run.transcript().old().isReply(run.inputs().ofMatch(branch, match, next.getFinding()));
+    }
+    return next.getVerb() == Event.Verb.RECEIVE;
+  }
+}
