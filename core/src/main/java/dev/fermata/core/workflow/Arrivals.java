@@ -33,7 +33,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
             && interpreter.transcript().hasCaughtUp();
     if (!(goesByPosition && isStamped) && yieldsToNews(reader, message)) {
       return null;
-    } else if (!goesByPosition || !(isStamped || reader.hasWaited)) {
+    } else if (!goesByPosition || !(isStamped || interpreter.hasWaited)) {
       return reader;
     }
 

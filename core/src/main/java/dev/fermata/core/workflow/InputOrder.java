@@ -122,9 +122,9 @@ final class InputOrder {
         i--;
       }
       var line = old.get(i);
-      if (old.isBinding(line) && skipsAnAnswer && awaitsANewCall()) {
+      if (old.isBinding(line) && skipsAnAnswer && awaitsANewCall(_ -> true)) {
         // That may stand for the call that is not made again, and so comes before this line.
-        return news();
+        return old.hasReplies() && awaitsANewCall(Intent::hasPrepares) ? newAnswers() : news();
       }
 
       var takeover = interpreter.ledger().nextTakeover(calls.placeOf(line.getCall()));
@@ -210,6 +210,15 @@ final class InputOrder {
     return Objects.requireNonNullElseGet(turn == null ? answer(passes) : turn, this::waiting);
   }
 
+  /**
+   * A released prepare is made anew, and may be slower than it was. A timer that beat it would keep
+   * the run from its old replies. Its own timeout ends this wait.
+   */
+  private Turn newAnswers() {
+    var turn = answer(it -> !it.isTimer() && (it.isGivenUp() || transcript.isNew(it.key)));
+    return Objects.requireNonNullElseGet(turn, this::waiting);
+  }
+
   /** Before the run waits, each call must have its key, or it would not be sent. */
   private Turn waiting() {
     var takeover = interpreter.ledger().nextTakeover(Integer.MAX_VALUE);
@@ -255,11 +264,12 @@ final class InputOrder {
         || (old.has(call) && !calls.isDeliverable(call));
   }
 
-  private boolean awaitsANewCall() {
+  private boolean awaitsANewCall(Predicate<Intent> test) {
     return interpreter.tree().branches().stream()
         .anyMatch(
             it ->
                 it.waitingFor instanceof Wait.Calling(Intent call, _)
+                    && test.test(call)
                     && isNewOrSentAgain(call.getCall())
                     && !interpreter.ledger().holdsBack(call));
   }

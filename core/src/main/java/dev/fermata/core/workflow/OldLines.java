@@ -145,7 +145,7 @@ final class OldLines {
   }
 
   private boolean isReply(Line.Pick pick) {
-    return pick.getAddressed() || replyChannels.has(pick.getChannel());
+    return pick.getAddressed() || replyChannels.isLate(pick.getChannel());
   }
 
   private void push(List<Line> cut) {

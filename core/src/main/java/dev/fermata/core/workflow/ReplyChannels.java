@@ -7,11 +7,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The channels whose tuples may be replies, though no pattern says so: those on which a rewind has
- * undone a timeout, and those on which a take has had to wait after an output. The latter hold jobs
- * or stock if such a tuple has since gone to somebody else.
+ * The channels whose tuples may be replies, though no pattern says so.
  *
- * <p>Invariant: it does not change while there are {@link OldLines}, which count their replies.
+ * <p>Invariant: the late ones do not change while there are {@link OldLines}, which count their replies.
  */
 final class ReplyChannels {
   /** A workflow that has had to wait on more channels may get a reply on any. */
@@ -29,9 +27,17 @@ final class ReplyChannels {
     contended = new LinkedHashSet<>(head.getContendedChannelsList());
   }
 
-  boolean has(long channel) {
-    boolean wasAwaited = awaited.contains(channel) || awaited.size() > MAX_AWAITED;
-    return late.contains(channel) || (wasAwaited && !contended.contains(channel));
+  /** Whether a rewind has undone a timeout on it. */
+  boolean isLate(long channel) {
+    return late.contains(channel);
+  }
+
+  /**
+   * Whether a take has had to wait on it after an output. It holds jobs or stock all the same if
+   * such a tuple has since gone to somebody else.
+   */
+  boolean wasAwaited(long channel) {
+    return (awaited.contains(channel) || awaited.size() > MAX_AWAITED) && !contended.contains(channel);
   }
 
   void timedOutOn(long channel) {

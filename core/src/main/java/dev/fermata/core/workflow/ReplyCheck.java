@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * so gets its line in the {@link Transcript}.
  *
  * <p>A <em>reply</em> is a message, a committed tuple that a wait gets by a pattern that names the
- * workflow, or one that it takes from the {@link ReplyChannels}. All other tuples are data.
+ * workflow, or one that it takes from a channel on which a rewind has undone a timeout. All other
+ * tuples are data, which no run need take again. But data that a take has had to wait for may be a
+ * reply too, so only a run with the same outputs gets it.
  *
  * <p>Invariant: without a waiver, a reply reaches only a run that has repeated all calls, reports,
  * timers and replies that came before it. An old reply goes to the wait that it had.
@@ -88,9 +90,12 @@ final class ReplyCheck {
     }
     int index = indexOfMatch(line, branch);
     var earlier = index < 0 ? null : old.get(index);
-    if (earlier != null && Inputs.areAlike(earlier, line)) {
+    if (mayAnswerAnotherQuestion(earlier, line)) {
+      doubt = new Doubt(line, earlier != null, branch);
+      return false;
+    } else if (earlier != null && Inputs.areAlike(earlier, line)) {
       return repeat(index, line);
-    } else if (earlier != null && earlier.getTurnedFalse() && mayReplace(earlier, line)) {
+    } else if (earlier != null && hasLostItsTuples(earlier, line) && mayReplace(earlier, line)) {
       return repeat(index, line);
     } else if (old.isReply(line)
         || old.losesAReplyTo(line)
@@ -102,6 +107,22 @@ final class ReplyCheck {
     }
     transcript.listen();
     return add(line);
+  }
+
+  private boolean mayAnswerAnotherQuestion(@Nullable Line earlier, Line match) {
+    var channels = transcript.replyChannels();
+    if (old.isReply(match)
+        || match.getPicksList().stream().noneMatch(it -> it.getTaken() > 0 && channels.wasAwaited(it.getChannel()))
+        || (earlier != null && earlier.getOutputs() == match.getOutputs())) {
+      return false;
+    }
+    return !transcript.hasRepeatedAllOutputs() || (earlier != null && earlier.getSaid() != match.getSaid());
+  }
+
+  /** A rewind goes only to the first match that has turned false, and later ones may have too. */
+  private static boolean hasLostItsTuples(Line earlier, Line line) {
+    return earlier.getTurnedFalse()
+        || (line.getAlternative() > 0 && line.getAlternative() == earlier.getAlternative() && line.getOutputs() == earlier.getOutputs());
   }
 
   /** A match that does not wait needs no line, but must not take an old reply from its wait. */

@@ -118,7 +118,6 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private @Nullable Finding unlessBlocked(Finding finding, Withheld withheld) throws PageWanted {
-    branch.hasWaited |= match.isBlockedBy(finding);
     if (finding.getReserved() && match.blocking() && interpreter.reservations().isWorthWaiting()) {
       branch.blockedOn = channels().blockedOnReserved(match.wants(), fit);
       branch.hasPassedOver = false;
@@ -135,8 +134,9 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
 
   private boolean mayHearAReply() {
     var transcript = interpreter.transcript();
+    var known = transcript.replyChannels();
     return transcript.old().toldTimeouts() > 0
-        || Inputs.channelsOf(match).stream().anyMatch(transcript.replyChannels()::has)
+        || Inputs.channelsOf(match).stream().anyMatch(it -> known.isLate(it) || known.wasAwaited(it))
         || match.wants().stream()
             .anyMatch(it -> interpreter.inputs().namesTheWorkflow(it.pattern()));
   }

@@ -148,6 +148,10 @@ final class Transcript {
     return (!isSpare && old.toldTimeouts() > 0) || lacksATimeout() || !order.isKept();
   }
 
+  boolean hasRepeatedAllOutputs() {
+    return order.isKept();
+  }
+
   boolean hasCaughtUp() {
     return old.areAllHints() && !isBehindFor(Line.getDefaultInstance());
   }

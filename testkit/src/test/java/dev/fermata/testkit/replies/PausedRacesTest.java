@@ -46,6 +46,18 @@ class PausedRacesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"ann bob bob ann, bob", "bob ann ann bob, ann", "ann bob ann bob, ann"})
+  void soDoTheTuplesOfLaterWaits(String bids, String winner) {
+    var run = startAndChangeThePrice("hearsEachTwice", "");
+    for (var name : bids.split(" ", -1)) {
+      cluster.put(Races.BIDS.at(name), OLD);
+    }
+    waiveAll(run);
+
+    assertThat(run.result(String.class)).isEqualTo(winner);
+  }
+
+  @ParameterizedTest
   @CsvSource({"plainly, true", "by the clock, false"})
   void onlyATimerThatStandsForNoTimeOfDayIsStopped(String how, boolean isStopped) {
     var run = startAndChangeThePrice("sleepsBeside", how);

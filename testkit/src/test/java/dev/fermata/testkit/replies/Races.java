@@ -49,6 +49,20 @@ final class Races {
     return String.join(" ", kinds);
   }
 
+  @Workflow
+  static String hearsEachTwice(Flow flow, Text unused) {
+    var bidders =
+        flow.forkEach(
+            List.of("ann", "bob"),
+            (branch, name) -> {
+              branch.take(BIDS.at(name));
+              branch.take(BIDS.at(name));
+              return name;
+            });
+    flow.call(MAIL, flow.read(PRICES));
+    return bidders.first(1).getFirst();
+  }
+
   /** Nothing races its sleep. */
   @Workflow
   static void sleepsBeside(Flow flow, Text how) {
