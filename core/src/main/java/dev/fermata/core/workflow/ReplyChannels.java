@@ -9,7 +9,8 @@ import java.util.Set;
 /**
  * The channels whose tuples may be replies, though no pattern says so.
  *
- * <p>Invariant: the late ones do not change while there are {@link OldLines}, which count their replies.
+ * <p>Invariant: the late ones do not change while there are {@link OldLines}, which count their
+ * replies.
  */
 final class ReplyChannels {
   /** A workflow that has had to wait on more channels may get a reply on any. */
@@ -37,7 +38,8 @@ final class ReplyChannels {
    * such a tuple has since gone to somebody else.
    */
   boolean wasAwaited(long channel) {
-    return (awaited.contains(channel) || awaited.size() > MAX_AWAITED) && !contended.contains(channel);
+    return (awaited.contains(channel) || awaited.size() > MAX_AWAITED)
+        && !contended.contains(channel);
   }
 
   void timedOutOn(long channel) {

@@ -112,17 +112,21 @@ final class ReplyCheck {
   private boolean mayAnswerAnotherQuestion(@Nullable Line earlier, Line match) {
     var channels = transcript.replyChannels();
     if (old.isReply(match)
-        || match.getPicksList().stream().noneMatch(it -> it.getTaken() > 0 && channels.wasAwaited(it.getChannel()))
+        || match.getPicksList().stream()
+            .noneMatch(it -> it.getTaken() > 0 && channels.wasAwaited(it.getChannel()))
         || (earlier != null && earlier.getOutputs() == match.getOutputs())) {
       return false;
     }
-    return !transcript.hasRepeatedAllOutputs() || (earlier != null && earlier.getSaid() != match.getSaid());
+    return !transcript.hasRepeatedAllOutputs()
+        || (earlier != null && earlier.getSaid() != match.getSaid());
   }
 
   /** A rewind goes only to the first match that has turned false, and later ones may have too. */
   private static boolean hasLostItsTuples(Line earlier, Line line) {
     return earlier.getTurnedFalse()
-        || (line.getAlternative() > 0 && line.getAlternative() == earlier.getAlternative() && line.getOutputs() == earlier.getOutputs());
+        || (line.getAlternative() > 0
+            && line.getAlternative() == earlier.getAlternative()
+            && line.getOutputs() == earlier.getOutputs());
   }
 
   /** A match that does not wait needs no line, but must not take an old reply from its wait. */

@@ -136,7 +136,8 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
     var transcript = interpreter.transcript();
     var known = transcript.replyChannels();
     return transcript.old().toldTimeouts() > 0
-        || Inputs.channelsOf(match).stream().anyMatch(it -> known.isLate(it) || known.wasAwaited(it))
+        || Inputs.channelsOf(match).stream()
+            .anyMatch(it -> known.isLate(it) || known.wasAwaited(it))
         || match.wants().stream()
             .anyMatch(it -> interpreter.inputs().namesTheWorkflow(it.pattern()));
   }

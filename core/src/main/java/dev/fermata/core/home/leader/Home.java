@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.home.state.AnswerRecorder;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
 import dev.fermata.core.home.state.MessageLog;
@@ -420,7 +421,8 @@ public final class Home {
       return HomeResponse.newBuilder().setUnchecked(true).build();
     }
     var receipt =
-        workflow.record(input, time, repeat -> workflows.keepReceiptOfRepeat(workflow, repeat));
+        new AnswerRecorder(workflow)
+            .record(input, time, repeat -> workflows.keepReceiptOfRepeat(workflow, repeat));
     boolean same =
         input.getByHand() && workflow.calls().hasAnswer(input.getAnswersList().getLast());
     return HomeResponse.newBuilder().setReceipt(receipt).setSameAnswer(same).build();

@@ -18,8 +18,6 @@ import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.service.TicketCalls;
-import dev.fermata.core.workflow.MigrationCheck;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,19 +31,10 @@ import org.jspecify.annotations.Nullable;
  * report of that very attempt. A once call goes back only if the report says that nothing was sent,
  * or if its sender is lost before the home has let it go.
  */
-final class Delivery {
+final class Delivery extends KeptIntent {
   private final CallQueue queue;
   private final String workflow;
   private final ByteString call;
-
-  /**
-   * The call's intent. Its request is cleared once it will never be sent again, and the other
-   * fields once they are not needed.
-   */
-  private Intent intent;
-
-  /** Reads the request, if that is large and has been left to the store. */
-  private @Nullable Supplier<ByteString> storedRequest;
 
   private final boolean detached;
   private Stage stage = Stage.CLOSED;
@@ -63,10 +52,10 @@ final class Delivery {
 
   /** A new call. {@link #send} or {@link #waitUntil} must follow. */
   Delivery(CallQueue queue, String workflow, Intent intent) {
+    super(intent);
     this.queue = queue;
     this.workflow = workflow;
     this.call = intent.getCall();
-    this.intent = intent;
     this.detached = intent.getDetached();
   }
 
@@ -120,12 +109,6 @@ final class Delivery {
     }
   }
 
-  Intent intent() {
-    return storedRequest == null
-        ? intent
-        : intent.toBuilder().setRequest(storedRequest.get()).build();
-  }
-
   /** The sender may be another than the one that saw the 401, and hold a rejected token too. */
   Intent intentToSend() {
     if (!past.state().getTokenRejected()) {
@@ -134,56 +117,6 @@ final class Delivery {
     var marked = intent().toBuilder();
     marked.getHttpBuilder().setNeedsNewToken(true);
     return marked.build();
-  }
-
-  /** Null if the request has been left to the store. */
-  @Nullable ByteString requestInMemory() {
-    return storedRequest == null ? intent.getRequest() : null;
-  }
-
-  /** Drops the request from memory. From now on it is read from the store for each send. */
-  void releaseRequest(Supplier<ByteString> stored) {
-    storedRequest = stored;
-    intent = intent.toBuilder().clearRequest().build();
-  }
-
-  Intent terms() {
-    return MigrationCheck.termsOf(intent);
-  }
-
-  String businessKey() {
-    return intent.getBusinessKey() ? intent.getIdempotencyKey() : "";
-  }
-
-  String answerType() {
-    return intent.getAnswerType();
-  }
-
-  void setAnswerType(String type) {
-    intent = intent.toBuilder().setAnswerType(type).build();
-  }
-
-  /** Drops the old program's answer type even if the new one is not known to wait for the call. */
-  void adopt(@Nullable Intent awaited) {
-    var changed = intent.toBuilder().clearAnswerType();
-    intent =
-        (awaited == null ? changed : changed.clearKeyLifetimeMillis().mergeFrom(awaited)).build();
-  }
-
-  void setTerms(Intent terms) {
-    var changed = intent.toBuilder().clearKind().clearTimeoutMillis().clearRetry().clearOnCancel();
-    if (changed.hasHttp()) {
-      changed.getHttpBuilder().clearAcceptedIsAnswer().clearReadsHeaders();
-    }
-    intent = changed.mergeFrom(terms).build();
-  }
-
-  long timeoutMillis() {
-    return intent.getTimeoutMillis();
-  }
-
-  void setTimeout(long millis) {
-    intent = intent.toBuilder().setTimeoutMillis(millis).setKeepsTimeout(true).build();
   }
 
   /** Adds to this call's timeout what is needed to undo it, if a rewind asks for a longer one. */
@@ -201,10 +134,6 @@ final class Delivery {
   boolean isTooLateFor(Intent terms) {
     return stage != Stage.WAITING
         && terms.getHttp().getAcceptedIsAnswer() != intent.getHttp().getAcceptedIsAnswer();
-  }
-
-  boolean hasIntent() {
-    return !intent.getCall().isEmpty();
   }
 
   Stage stage() {
@@ -568,33 +497,9 @@ final class Delivery {
     forgetIntent(false);
   }
 
-  /** Returns the notice of this call's cancellation, once, if its operation asks for one. */
-  @Nullable Intent takeNotice() {
-    if (intent.getOnCancel().isEmpty()) {
-      return null;
-    }
-    var notice = Notices.about(intent);
-    intent = intent.toBuilder().clearOnCancel().build();
-    return notice;
-  }
-
-  /** Whether it is a prepare that has no ending yet, and so keeps its intent. */
-  boolean isPrepare() {
-    return intent.hasPrepares();
-  }
-
-  private boolean isVote() {
-    return intent.getPrepares().getAtCommit();
-  }
-
   /** Whether it is a patient vote that waits only for its turn, at its service or at its home. */
   boolean waitsInLine() {
     return intent.getPrepares().getPatient() && stage == Stage.WAITING && past.isOnlyKeptWaiting();
-  }
-
-  /** Whether it is a confirm or a release for an outside service. */
-  boolean isEnding() {
-    return intent.getEnds() != Intent.Ends.NOTHING && !intent.getEndsInternal();
   }
 
   /** Returns the intent of a closed prepare, once. */

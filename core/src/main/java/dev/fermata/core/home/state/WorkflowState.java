@@ -16,7 +16,6 @@ import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeCommand;
-import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.PauseWorkflow;
@@ -368,56 +367,15 @@ public final class WorkflowState {
     }
   }
 
-  /** Records answers, and returns the last one's receipt. */
-  public Receipt record(Input input, long time, Consumer<Answer> repeated) {
-    var receipt = Receipt.RECEIPT_UNSPECIFIED;
-    for (var answer : input.getAnswersList()) {
-      receipt =
-          isPurged()
-              ? receiptAfterPurge(answer)
-              : input.getOutranksFailure() ? recordPost(answer, time) : record(answer, time);
-      if (receipt == Receipt.TOO_LATE && input.getPosted() && !hasEnded()) {
-        calls.withdraw(answer.getCall());
-      } else if (receipt == Receipt.REPEATED && input.getKeepsReceipt()) {
-        repeated.accept(answer);
-      } else if (receipt == Receipt.RECORDED && answer.getKind() != Answer.Kind.ACCEPTED) {
-        if (!hasEnded()) {
-          answeredWallMillis = Math.max(answeredWallMillis, input.getArrivedWallMillis());
-        }
-        if (input.getKeepsReceipt()) {
-          receipts.keep(Answers.receipt(answer));
-        }
-      }
+  void answeredAt(long wallMillis) {
+    if (!hasEnded()) {
+      answeredWallMillis = Math.max(answeredWallMillis, wallMillis);
     }
-    return receipt;
   }
 
-  /**
-   * A failure in a response may be a proxy's, so a post that differs from it is no repeat. It
-   * either reaches the program, or is too late.
-   */
-  private Receipt recordPost(Answer post, long time) {
-    var entry = calls.find(post.getCall());
-    if (entry == null || !entry.hasFailed() || calls.hasAnswer(post)) {
-      return record(post, time);
-    }
-    if (isPaused()) {
-      new OldFailures(this).convert();
-    }
-    if (CallRetries.awaitsPost(this, entry.call) && calls.answers.hasRoomFor(post)) {
-      CallRetries.replaceFailure(this, post);
-      enter(phase);
-      return Receipt.RECORDED;
-    }
-    var asPosted = calls.answerOf(entry).toBuilder().clearAfterUnknownOutcome().build();
-    return receipts.has(asPosted) ? record(post, time) : Receipt.TOO_LATE;
-  }
-
-  /** After the workflow's end, any answer but the recorded one is too late. */
-  private Receipt record(Answer answer, long time) {
-    var receipt = calls.record(answer, time);
-    boolean late = receipt == Receipt.REPEATED && hasEnded() && !calls.isRecorded(answer);
-    return late ? Receipt.TOO_LATE : receipt;
+  /** Raises the revision, since a worker's copy of the call table is out of date. */
+  void fence() {
+    enter(phase);
   }
 
   public void expire(HomeCommand expire, long time) {
