@@ -36,7 +36,7 @@ So "sold out" still aborts, and "no reply" does not.
 - **A new reply that is held back is a debt too.** Another existing test found this. A loop with a deadline from the clock repeated one timeout, ran out of time, and sent "none" while the reply was there.
   So listeners peek while they are held.
 - **Equal waits with no call between them are told apart by how far the code has moved** from one to the next. The first try used the whole stack, and the simulation paused a listener that had moved into a fork.
-- **A wait with no time left gets a timer of 1 ms** while there are old lines, and an event says so. Otherwise a deadline from before the match would turn a timely reply into a timeout.
+- **A wait with no time left gets a timer of 1 ms** once the run has read the clock, and an event says so. Otherwise a deadline from before the match would turn a timely reply into a timeout.
   The first try let such a match take its old reply at once. That missed answers, and waits that had timed out (940 to 942).
 - **A timer's length counts** unless the run has read the clock.
 
@@ -52,10 +52,9 @@ A workflow with a timer, a message or a waiting match stores two or three more m
 
 ## What it cannot do
 
-- A tuple that counts as data can move after a departure. A reply looks just like a job, unless its pattern names the workflow.
+- A tuple that counts as data can move after a departure. A reply looks just like a job, unless its pattern names the workflow or its take had to wait.
 - Two rounds of one loop with no output between them are the same wait.
-- The space does not say when a tuple came. If a message and a tuple both come during a pause, the message goes first, though the tuple may be older.
-  For the same reason, a tuple that no run has taken can answer a question that was added or moved. So can a message that comes after the rewind.
+- It has no line for a reply that no run has had. [The order of questions](order-of-questions.md) and [the order of arrival](order-of-arrival.md) cover those.
 - Beyond 60,000 lines and picked tuples nothing more is noted, and the next new reply after a rewind pauses the workflow.
 
 ## Older workflows

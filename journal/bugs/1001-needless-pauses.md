@@ -4,9 +4,10 @@
 
 **How it showed.** A loop that only polls, or two waits with no call between them, needed a waiver after any rewind. A reply on a second mailbox was judged only once the first had caught up.
 
-**Fix.** The [transcript](../transcript.md). `RandomConversationsTest` has polls and three mailboxes, and fails on any pause if nothing has changed. `CatchingUpTest` has the second mailbox of a changed run, which is now paused at once.
+**Fix.** The [transcript](../transcript.md). `RandomConversationsTest` has polls and three mailboxes, and fails on any pause if nothing has changed. `CatchingUpTest` has the second mailbox of a changed run. A run that catches up still holds other mailboxes back, for no longer than the timers that it repeats: a message that passed those would overtake its question.
 
-**Still open.** `while (flow.now().isBefore(due))` makes fewer waits once `due` has passed, so the run is paused at its old reply. One such case committed before, by the rule for spare tuples.
-Giving the old readings of the clock again would repeat the waits. But then no deadline would be firm, and a firm deadline is the cure for bug 803.
+**Still open.** `while (flow.now().isBefore(due))` makes fewer waits once `due` has passed, so the run is paused at its old reply.
 
-**Test.** `OpenRewindBugsTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`. No loop of the simulation reads the clock.
+**A fix that failed.** A run that was about to leave the old lines was first tried with the earlier readings of the clock. It passed the tests, and was taken out for [1360](1360-clock-turned-back.md). With fresh readings the run loses a timely reply, and with the earlier ones it may act on a new tuple at a time before that existed. Nothing shows which reading serves which purpose, so the pause stays.
+
+**Test.** `OpenRewindBugsTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`. In the simulation, a dialogue with such a loop may pause.

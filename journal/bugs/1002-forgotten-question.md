@@ -1,9 +1,13 @@
-# 1002: A forgotten question is asked again (open)
+# 1002: A forgotten question was asked again
 
 **Found by.** The project's own record, in [forgotten-questions.md](forgotten-questions.md).
 
-**How it shows.** Once rewinds have cut off half again as much as one run may have, the oldest questions are evicted. A later run that makes one asks it anew.
+**How it showed.** Once rewinds had cut off half again as much as one run may have, the oldest questions were evicted. A later run that made one asked it anew.
 
-**Not yet tried.** Keeping a hash of each evicted key would let such a run pause, but that list needs a bound too.
+**Fix.** `ForgottenQuestions` keeps eight bytes of each evicted request. A run that would ask one is paused as `conflict`. After 16 evictions any new question pauses it, which bounds the list. A waiver empties it.
+
+**What lost.** Never evicting would stop workflows that commit today, though they never come back to an old question.
+
+**Cost.** That pause, and one memo for each eviction.
 
 **Test.** `RewoundLimitsTest.aQuestionIsAskedOnceHoweverMuchIsCutOff`. The simulation's workflows stay far below the limit.

@@ -6,6 +6,7 @@
 
 **Cause.** A ticket ends only with its time or its workflow.
 
-**A fix.** None has been tried. A run could release the tickets that it has not asked for once it has caught up. It may come to one later, though, and would then have lost its copies.
+**Why it is not fixed.** A run could release the tickets that it has not asked for, once it waits. But `if (dear) sleep(day); reserve(...)` looks the same until that sleep ends, and would lose its copies, against the promise that a rewind keeps them.
+Only the rest of the run tells the two apart. The ticket lasts no longer than its program asked for. Nothing was built.
 
 **Test.** `OpenStallsTest.copiesThatARewoundRunNoLongerWantsAreFree`.

@@ -6,6 +6,7 @@
 
 **Cause.** Nothing holds the tuple during a vote, so each yes is for a request that is out of date.
 
-**A fix.** None has been tried. A workflow that has lost often could hold its tuples during the next vote, at the cost of making writers wait for a service.
+**Why it is not fixed.** It is [803](803-read-then-sleep.md), with a vote for the sleep. Holding the tuples during a vote would let a shard wait for a service that waits for another workflow's commit, which is a deadlock.
+A pause after so many lost votes would also stop the last of many contenders for one counter, who do all commit. It shows as `starving`, and ends at the limit on prepares. Nothing was built.
 
 **Test.** `OpenStallsTest.aVoteThatIsSlowerThanItsTupleEndsOrIsPaused`.

@@ -11,4 +11,7 @@ Holding the writer back is a lock across a wait. A copy for each price commits o
 
 After ten rewinds in vain its status says `starving`, and an alert fires ([starving-waits.md](../starving-waits.md)). It is not paused: that count also covers workflows that are merely blocked on a tuple, and a pause would need an operator for each.
 
+That is enough to be seen: `FermataWorkflowsStarve` has no delay, and fires at each further rewind, however far apart those are. Nor can it ask for ever.
+A new deed is a conflict, a run may have 5,000 prepares in all, and after 16 evictions [its next question pauses it](1002-forgotten-question.md).
+
 **Test.** `OpenRewindBugsTest.aWorkflowThatSleepsAfterAChangingPriceEnds`. The simulation's cues stop changing, so it cannot see this.

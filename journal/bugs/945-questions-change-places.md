@@ -6,8 +6,8 @@
 
 **Cause.** The sum of a run's calls had no order.
 
-**Fix.** Each call is hashed with its branch's last. Replies that come only after the rewind are not covered.
+**Fix.** The first hashed each call with its branch's last. That missed labels, and replies that come only after the rewind. Now each call keeps a sum of what had led to it. [The design page](../order-of-questions.md) has the rule and the cost.
 
-**Test.** `RepliesTest.theOrderOfABranchsQuestionsCounts`.
+**Test.** `RepliesTest.theOrderOfABranchsQuestionsCounts`, and `QuestionOrderTest`.
 
-**Why the simulation missed it.** Its listeners ask one question at a time.
+**Why the simulation missed it.** No question of its programs moved before a wait. Those of its dialogues do.

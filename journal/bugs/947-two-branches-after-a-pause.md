@@ -1,13 +1,15 @@
-# 947: After a pause, one branch's later tuple beat another's message
+# 947: A pause decided the race between a tuple and a message
 
 **Found by.** A model that wrote none of the code, on real nodes, when it attacked the first version of the [transcript](../transcript.md).
 
 **How it showed.** A withdrawn order bought an offer.
 
-**Cause.** The fix of 806 covered only a choice within one match.
+**Cause.** Nothing said when a tuple had come.
 
-**Fix.** A message that is due goes before every waiting read. The opposite order is now wrong: a tuple that came first during the pause loses. Telling them apart needs the position at which a tuple was put, which shards do not keep.
+**A fix that failed.** A message that was due went before every read. That only made the opposite order wrong.
 
-**Test.** `RepliesTest.aMessageThatCameDuringAPauseBeatsALaterTuple`.
+**Fix.** Tuples, messages, answers and timers get positions. [The design page](../order-of-arrival.md) has the options and the cost.
 
-**Why the simulation missed it.** No program races a message against a tuple.
+**Test.** `PausedRacesTest`, and `RepliesTest.aMessageThatCameDuringAPauseBeatsALaterTuple`.
+
+**Why the simulation missed it.** No program raced a message against a tuple. Its dialogues do, also during pauses.

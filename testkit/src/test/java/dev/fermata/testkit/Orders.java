@@ -127,7 +127,7 @@ final class Orders {
       }
       default -> loops(flow);
     }
-    flow.take(GO.at("k"));
+    flow.read(GO.at("k"));
   }
 
   /** Two tuples of one channel, by patterns that overlap. */

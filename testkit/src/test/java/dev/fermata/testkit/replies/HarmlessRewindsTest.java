@@ -60,6 +60,16 @@ class HarmlessRewindsTest {
     assertThat(run.result(String.class)).isEqualTo("false true");
   }
 
+  @Test
+  void aNewTupleIsNeverSeenAtAnEarlierTime() {
+    var run = start("honoursAnOffer");
+    cluster.skip(ofSeconds(7_200));
+    replace("price");
+    run.send(Workshop.BUYER, "1", OLD);
+
+    assertThat(run.abortReason()).isEqualTo("expired");
+  }
+
   private Run start(String type) {
     cluster.stub(Workshop.MAIL, Text.class).answer(it -> it);
     cluster.put(SHELVES.at("price"), OLD);

@@ -7,7 +7,7 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
-/** No call or wait of these depends on the price that they read. */
+/** No request of these depends on the price that they read. */
 final class Workshop {
   record Text(String text) {}
 
@@ -42,6 +42,17 @@ final class Workshop {
     flow.sleep(Duration.ofSeconds(2));
     van.cancel();
     return flow.call(HOLD, flow.receive(BUYER).body()).text();
+  }
+
+  @Workflow
+  static String honoursAnOffer(Flow flow, Text unused) {
+    var began = flow.now();
+    var lasts = Duration.ofHours(flow.read(SHELVES.at("price")).text().equals("old") ? 24 : 1);
+    if (flow.now().isAfter(began.plus(lasts))) {
+      throw flow.abort("expired");
+    }
+    flow.call(MAIL, unused);
+    return flow.receive(BUYER).body().text();
   }
 
   @Workflow

@@ -6,6 +6,8 @@ import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.TicketCalls;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,24 @@ public final class CallReports {
                     .setWallMillis(entry.deadline + wallOffset)
                     .build())
         .toList();
+  }
+
+  static CallReport.Builder of(
+      Delivery delivery, String workflow, ByteString call, PastSends past) {
+    var intent = delivery.intent;
+    boolean isOpen =
+        !delivery.isDetached() && delivery.stage() != Stage.CLOSED && !TicketCalls.isOne(intent);
+    return CallReport.newBuilder()
+        .setWorkflow(workflow)
+        .setIdempotencyKey(delivery.idempotencyKey())
+        .setService(intent.getService())
+        .setOperation(intent.getOperation())
+        .setKind(delivery.kind())
+        .setStage(delivery.stage())
+        .setUsedUp(delivery.isUsedUp())
+        .setOpenCall(isOpen ? IdempotencyKeys.of(call) : "")
+        .setFailedAttempts(past.failures())
+        .setLastError(past.state().getLastError());
   }
 
   static CallReport.Kind kindOf(Intent intent, boolean detached) {

@@ -17,7 +17,6 @@ import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
-import dev.fermata.core.service.TicketCalls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -516,20 +515,7 @@ final class Delivery extends KeptIntent {
   }
 
   CallReport report() {
-    return CallReport.newBuilder()
-        .setWorkflow(workflow)
-        .setIdempotencyKey(idempotencyKey())
-        .setService(intent.getService())
-        .setOperation(intent.getOperation())
-        .setKind(kind())
-        .setStage(stage)
-        .setUsedUp(isUsedUp())
-        .setOpenCall(
-            detached || stage == Stage.CLOSED || TicketCalls.isOne(intent)
-                ? ""
-                : IdempotencyKeys.of(call))
-        .setFailedAttempts(past.failures())
-        .setLastError(past.state().getLastError())
+    return CallReports.of(this, workflow, call, past)
         .setNextTry(stage == Stage.WAITING ? due : 0)
         .build();
   }

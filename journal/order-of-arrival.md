@@ -1,0 +1,28 @@
+# The order of arrival
+
+A home knows the order of its answers, messages and timers. Tuples come to other shards, so a worker that came late could not tell which had been first.
+
+Now a stored tuple has the positions of its first and its last put. `StampingLog` fetches a position for each input, unless its workflow waits for no tuple and was never rewound.
+It does so before the input is acknowledged, so the order agrees with real time. `Arrivals` gives the lowest position first. A home refuses an append whose worker has passed over an earlier input.
+
+## What lost
+
+- **Wall clocks.** They disagree.
+- **Reading the space at the input's position.** That is exact for equal tuples, and stores nothing. But snapshots last a day, and pauses can be longer. Nor does it order two tuples.
+- **A check of the open waits by the home.** It orders only the first tuple.
+
+## Wrong guesses
+
+- A new input woke the blocked matches, but left their cached pages. The simulation found a message that overtook a tuple so.
+- Positions were also used while a rewound run lacked old calls. A message is older than the replaced price, so it came before its question, and paused the run.
+
+## Limits
+
+- Of three or more equal tuples, all but the last count as first. Commits that shared a combined hold count as the last of them.
+- An answer or a timer that gets no position within a second is recorded without one. A message waits.
+- A rewound run that lacks an earlier call goes by the old rules: messages, then tuples, then answers.
+
+## Cost
+
+About eight bytes for each stored tuple. Such an input takes one more round trip, such a message needs the control group, and each makes the blocked matches read again.
+With [the order of questions](order-of-questions.md), the purchase allocates 75,688 bytes, where it had 73,056.
