@@ -34,7 +34,7 @@ A cure needs the keys that each save wrote to be kept, or a checksum of each ran
 `DamageEverywhereTest`, and `DamagedFilesTest.aDamagedStateTakesWritesWhileItWaitsForItsRepair`. Both failed before the fix. `ReproductionsIT` runs [damage_on_each_replica.py](../../verification/reproductions/damage_on_each_replica.py) on real nodes.
 `ShardStallsTest.aShardOutlivesDamageOnEachReplicaThoughTwoNoLongerTakeWrites`, `DamageEverywhereTest.soTheyAreIfCompactionsMeetTheDamageUnderLoad` and, with a real compaction,
 `DamagedFilesTest.aStateTakesWritesAgainAfterACompactionHasMetItsDamage` failed without the reopening.
-`ShardStallsTest.aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs` shows what is left, and is expected to fail.
+What that left is [mostly fixed too](#lost-diffs-are-sent-again).
 
 ## Cost
 
@@ -60,3 +60,11 @@ Nor is it a clear refusal. The status names all three replicas as damaged, which
 It is not fixed. Damage on every replica is more than the minority of bad disks that the promises assume, and some such histories have no right repair. So it is now a stated assumption, and a replica that has tried
 all its sources in vain says so in the status, with what to do (`ShardStallsTest.replicasThatCannotRepairEachOtherSayToRestoreABackup`). It still keeps trying, since a source may only be down.
 `meanwhileTheyGiveNoWrongAnswer` reads the damaged part through every node. No read is answered, and the advice stays in the status afterwards.
+
+## Lost diffs are sent again
+
+One replica that is stuck does no harm, since the other two are still in step. So it is enough to keep diffs from then on. A damaged replica now asks its peers for those that follow its state,
+and a leader that has been asked keeps up to 8 MiB of them (`KeptDiffs`). A sound group keeps none, so this costs it nothing. There is one new message, in format 10.
+
+`aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs` now passes. The shard still needs a backup if the second replica's diff is gone too: it was made before the first asked, or its leader has restarted.
+`andThoughTheLeaderThatKeptThoseDiffsRestarts` shows that, and is expected to fail.

@@ -197,7 +197,7 @@ final class Guard implements Engine.Listener {
         engine.deliver(RaftMessages.takeOver(from, term, envelope.getTakeOver()));
       }
       case TOKEN_STEP -> stopTokens.receive(from, envelope);
-      case FETCH, CHUNK, DIFF, SUPERSEDED, BODY_NOT_SET -> {}
+      case FETCH, CHUNK, DIFF, WANTS_DIFFS_FROM, SUPERSEDED, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
   }

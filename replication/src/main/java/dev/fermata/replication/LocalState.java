@@ -158,13 +158,13 @@ final class LocalState<C extends MessageLite, R> {
     }
   }
 
-  void saveAndFlushIfDue(@Nullable ProposalBatcher<C, R> batcher, Runnable trim) {
+  void saveAndFlushIfDue(StateStore.@Nullable SaveListener sharer, Runnable trim) {
     StateStore store = applier.store;
     if (store.isUnreadable()) {
       return;
     }
     if (applier.isSaveDue()) {
-      applier.save(log, batcher == null ? null : batcher::share, resume);
+      applier.save(log, sharer, resume);
     }
     long saved = store.savedIndex();
     if (!flushes.startsPeriod()) {

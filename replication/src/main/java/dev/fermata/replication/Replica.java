@@ -54,6 +54,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final DurableLog log;
   private final StateRepair repair;
   private final CopySender sender;
+  private final KeptDiffs keptDiffs;
   private final CopyIntake copies;
   private final Filling filling;
   private final ToLongFunction<Store> keepsAbove;
@@ -92,6 +93,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     log = state.log;
     repair = state.repair;
     sender = new CopySender(host, group, log::fences);
+    keptDiffs = new KeptDiffs(host, group);
     copies = new CopyIntake(host, group, state, this::install);
     trust = new DiskTrust(host, group, log, this::guard, recovery.damage());
     guard = new Guard(host, group, log, this);
@@ -110,6 +112,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   void receive(String from, Envelope envelope) {
     if (envelope.hasFetch()) {
       sender.onFetch(from, envelope.getFetch());
+    } else if (envelope.hasWantsDiffsFrom()) {
+      keptDiffs.onRequest(from, envelope.getWantsDiffsFrom());
     } else if (leftToken) {
       guard.stopTokens.onAnswerToStop(from, envelope);
     } else if (envelope.hasChunk() && copies.source() != null) {
@@ -136,6 +140,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void tick() {
     sender.tick();
+    keptDiffs.tick();
     stopIfDue();
     if (leftToken) {
       guard.stopTokens.tick();
@@ -152,13 +157,24 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       log.tick();
       handleDamage();
       copies.copyLeadersLineage(leader());
-      withState(() -> state.saveAndFlushIfDue(batcher, this::trim));
+      withState(() -> state.saveAndFlushIfDue(sharer(), this::trim));
       guard.tick();
       catchUp();
       if (batcher != null) {
         withState(batcher::sendWaiting);
       }
     }
+  }
+
+  /** Null unless this replica leads. */
+  private StateStore.@Nullable SaveListener sharer() {
+    ProposalBatcher<C, R> leading = batcher;
+    return leading == null
+        ? null
+        : (from, diff) -> {
+          keptDiffs.onMade(from, diff);
+          leading.share(from, diff);
+        };
   }
 
   private void handleDamage() {
@@ -178,6 +194,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       batcher.changeMembers(membershipChanger -> others.forEach(membershipChanger::handOver));
     }
     if (!sources.isEmpty()) {
+      keptDiffs.ask(sources, state.store().savedIndex());
       copies.repairFrom(sources, leader());
     }
     if (!sources.isEmpty() && state.store().beginsToRestoreWrites()) {

@@ -71,14 +71,19 @@ class ShardStallsTest {
   }
 
   @Test
-  @KnownBug(number = 66, failsWith = "all damage is repaired")
   void aShardOutlivesDamageOnEachReplicaThoughTwoMissTheirDiffs() {
-    expectRepair(damagedAndOutOfStep());
+    expectRepair(damagedAndOutOfStep(false));
+  }
+
+  @Test
+  @KnownBug(number = 66, failsWith = "all damage is repaired")
+  void andThoughTheLeaderThatKeptThoseDiffsRestarts() {
+    expectRepair(damagedAndOutOfStep(true));
   }
 
   @Test
   void replicasThatCannotRepairEachOtherSayToRestoreABackup() {
-    var fleet = damagedAndOutOfStep();
+    var fleet = damagedAndOutOfStep(true);
     fleet.scheduler.runFor(120_000);
 
     assertThat(fleet.overview().shards().getFirst().damage().values())
@@ -88,7 +93,7 @@ class ShardStallsTest {
 
   @Test
   void meanwhileTheyGiveNoWrongAnswer() {
-    var fleet = damagedAndOutOfStep();
+    var fleet = damagedAndOutOfStep(true);
     var notes = Patterns.any(ChannelId.newBuilder().setName("notes").build());
     var all = List.of(Query.newBuilder().setPattern(notes).setEveryKey(true).build());
 
@@ -105,7 +110,7 @@ class ShardStallsTest {
   }
 
   /** Each follower stops at the entry that takes the tuple which it cannot read. */
-  private static Fleet damagedAndOutOfStep() {
+  private static Fleet damagedAndOutOfStep(boolean leaderRestarts) {
     var fleet = damagedOnEachReplica();
     var leader = fleet.overview().shards().getFirst().leader();
     var client = fleet.node(leader).lane(1).clientService();
@@ -121,6 +126,10 @@ class ShardStallsTest {
       }
     }
 
+    if (leaderRestarts) {
+      fleet.kill(leader);
+      fleet.start(leader);
+    }
     fleet.dropped = (_, _) -> false;
     fleet.machines.values().forEach(machine -> machine.disk.scrub(false));
     fleet.scheduler.runFor(5_000);
