@@ -16,7 +16,7 @@ A lone voter then goes on, and so does any replica with `--trust-disk-after`.
 A replica without a mark counts as lost if records are missing after its last head (`Disk.headPrecedesGap`), and it is a lone voter or has `--trust-disk-after`. That flag trusts no disk whose log has a gap.
 After such a gap the log is not cleaned until the process has written a whole segment, so that the gap stays in sight.
 
-Damage to the very last batch of a node's log looks like a write that a power cut tore, and so like no loss. With one replica and no mark, nothing can tell the two apart.
+Damage to the very last batch of a node's log looks like a write that a power cut tore, and so like no loss. That was [fixed later](1254-damaged-last-write.md).
 
 Nearby: without direct I/O, a start now writes the log's last batch again. After a failed sync Linux keeps such pages as if they were written.
 

@@ -138,6 +138,23 @@ class OnlyCopyTest {
     }
   }
 
+  @Test
+  void itAlsoWaitsIfItsVeryLastCommitIsDamaged() throws Exception {
+    Path before = root.resolve("before");
+    try (var replica = new SingleReplica("a", before, group, List.of("a"), true)) {
+      await(replica::leads);
+      replica.add("the last key").join();
+    }
+    Path segment = filesIn(before.resolve("log"), ".log").getLast();
+    flipABit(segment, Files.readString(segment, ISO_8859_1).indexOf("the last key"));
+
+    Path after = Files.move(before, root.resolve("after"));
+    try (var replica = new SingleReplica("a", after, group, List.of("a"), false)) {
+      await(() -> replica.leads() || replica.report().waitingFor().contains("no other replica"));
+      assertThat(replica.leads()).isFalse();
+    }
+  }
+
   /** A failed sync cannot be staged here, so this shows only that the bytes are written again. */
   @Test
   void aStartWritesTheLastBatchAgain() throws Exception {

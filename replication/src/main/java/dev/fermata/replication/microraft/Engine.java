@@ -159,8 +159,12 @@ public final class Engine {
   private void countOwnLog() {
     var raft = (RaftNodeImpl) node;
     var leading = raft.state().leaderState();
-    long durable = host.enforces(Rule.LEADER_COUNTS_ONLY_SYNCED) ? log.durableIndex() : log.last();
-    if (leading != null && durable > leading.flushedLogIndex()) {
+    if (leading == null) {
+      return;
+    }
+    long synced = isLoneVoter() ? log.seal() : log.durableIndex();
+    long durable = host.enforces(Rule.LEADER_COUNTS_ONLY_SYNCED) ? synced : log.last();
+    if (durable > leading.flushedLogIndex()) {
       leading.flushedLogIndex(durable);
       raft.tryAdvanceCommitIndex();
     }

@@ -37,6 +37,7 @@ public final class DurableLog {
     long since;
     long bytes;
     long last;
+    long seals;
     int term;
     Standing standing = Standing.LOST;
     Fences fences = Fences.getDefaultInstance();
@@ -52,6 +53,7 @@ public final class DurableLog {
   private final long start;
   private long serial;
   private long durableIndex;
+  private long sealedIndex;
   private int durableTerm;
   private Standing durableStanding;
   private Fences durableFences;
@@ -144,6 +146,17 @@ public final class DurableLog {
 
   public long durableIndex() {
     return durableIndex;
+  }
+
+  /**
+   * Has a later write follow the durable entries, and returns how far one has. Damage to the very
+   * last write looks like a power cut before its sync, and so would go unnoticed.
+   */
+  public long seal() {
+    if (sealedIndex < durableIndex && (writes.isEmpty() || writes.getLast().seals < durableIndex)) {
+      write();
+    }
+    return sealedIndex;
   }
 
   public boolean isTermDurable() {
@@ -350,6 +363,7 @@ public final class DurableLog {
 
   private void distrustFrom(long index) {
     durableIndex = Math.min(durableIndex, index - 1);
+    sealedIndex = Math.min(sealedIndex, durableIndex);
     writes.forEach(write -> write.last = Math.min(write.last, index - 1));
   }
 
@@ -419,6 +433,7 @@ public final class DurableLog {
     Mark mark = Mark.newBuilder().setStart(start).setSerial(serial).build();
     write.handedOver = true;
     write.last = last();
+    write.seals = durableIndex;
     write.term = term();
     write.standing = standing();
     write.fences = fences();
@@ -436,6 +451,7 @@ public final class DurableLog {
     host.disk.mark(group, mark);
     Write write = writes.remove();
     durableIndex = write.last;
+    sealedIndex = Math.min(write.seals, write.last);
     durableTerm = write.term;
     durableStanding = write.standing;
     durableFences = write.fences;
