@@ -23,10 +23,10 @@ An assumption stays only if the nodes cannot tell its history from one in which 
 
 | Test | Now |
 | --- | --- |
-| Old disks of nodes that have left, restored memory, a power cut of all, a death with a power cut, three of five | Assumptions: [T1 to T4](limits/README.md). They [also hold with a token store](limits/outside-witness.md). |
+| Old disks of nodes that have left, restored memory, a power cut of all, a death with a power cut, three of five | Assumptions: [T1 to T4](limits/README.md). With a token store, [parts of them are known bugs](limits/outside-witness.md). |
 | A late keyed call, a report after a restore | Assumptions: [T7](limits/T07-late-keyed-call.md), [T15](limits/T15-ending-below-a-backup.md). |
 | Two restores with one offset | [An assumption](bugs/27-feed-after-restores.md#why-a-chance-remains). |
-| An only replica | An assumption on the control group's node, and [a known bug](bugs/05-old-disk-of-a-lone-voter.md) on others. |
+| An only replica | An assumption for one node, and [a known bug](bugs/05-old-disk-of-a-lone-voter.md) for more. |
 | A dropped voter, the control group, damage on every replica | Known bugs 61, 62 and 66. |
 | A stranded node, a late repeat | Fixed, as bugs 71 and 80. |
 
@@ -41,7 +41,7 @@ The model has three nodes, so two holders and stored proxies among five rest on 
 
 | The wait | Verdict |
 | --- | --- |
-| A death and a power cut; a power cut of all; three of five lose power | No fix is possible: [T3 and T4](limits/README.md), [also with a store](limits/outside-witness.md). After *clean* stops the store's proxies now end them. |
+| A death and a power cut; a power cut of all; three of five lose power | The nodes alone have no fix: [T3 and T4](limits/README.md). With a store it is [a choice between two waits](limits/outside-witness.md). After *clean* stops the store's proxies now end them. |
 | A full backlog behind a dead shard refuses its own type | [No design removes that end](bugs/97-full-backlog-refuses-bystanders.md#what-that-left), and the refusal is quick and clear. A healthy workflow's wait for a pass over that backlog was not looked into. |
 | A split that has begun waits for room or for a majority, and bars the read-only mode | No promise is broken. The old shard serves, the status names the cause, and splits that have not begun can be called off. |
 | Five replicas twice took some 20 s to be ready; a hot leader was set aside in a rush; four slow runs that were seen once each | Not explained, and not tried again. None lost anything, and no promise bounds such times. |

@@ -1,7 +1,7 @@
 # 5. The old disk of a lone voter served stale reads, and acknowledged puts that were then deleted
 
-**What is left has [no fix](../limits/outside-witness.md#an-only-replica-among-several-nodes) for a shard on the control group's node.** For another shard it is a known bug: that node could witness each commit,
-and the shard would then refuse to serve. That [was not built](../one-replica.md), and would not bring the commits back.
+**What is left of it is a known bug, and no assumption.** In a cluster with other nodes, a witness of each commit would let the shard refuse to serve.
+That [was not built](../one-replica.md), and would not bring the commits back. A proof that it has no fix [was refuted](../limits/outside-witness.md#two-arguments-of-ours-that-were-wrong).
 
 ## How it showed
 

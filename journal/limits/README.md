@@ -6,7 +6,7 @@ the [assumptions](../../docs/promises.md#what-all-of-them-assume), with a test m
 
 T5, T14, T17 and an only replica in a larger cluster have since become [known bugs again](../sound-majorities.md#the-assumptions), since their arguments rest on choices of ours.
 
-A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault.
+A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault. A later one [tried to refute them all](outside-witness.md), and in part did.
 
 | | The limit | Verdict |
 | --- | --- | --- |
@@ -30,7 +30,7 @@ A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found
 
 ## An old disk of an only replica (5)
 
-**No fix is possible in a cluster of one node. In a larger one [a witness would cost as much as replicas](../one-replica.md).** So 5 is an assumption too. A second reader agrees with it.
+**No fix is possible in a cluster of one node. In a larger one [a witness would cost as much as replicas](../one-replica.md).** So it is an assumption for one node, and known bug 5 for more.
 
 A shard has its only replica on A, and neither moves nor splits.
 

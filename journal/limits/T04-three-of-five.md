@@ -12,7 +12,7 @@ Four of five are up, only one disk is lost, and nothing is served. A and B are p
 
 | | First history | Second history |
 | --- | --- | --- |
-| 1 | D and E are killed, and their disks are copied. A, B and C go on. | D and E lose power. A, B and C go on. |
+| 1 | D and E are cut off and killed, and their disks are copied. A, B and C go on. | D and E are cut off, and lose power. A, B and C go on. |
 | 2 | A and B are cut off. D and E start with their marks. C, D and E acknowledge a write. | C is destroyed. |
 | 3 | C is cut off. D and E boot from the copies. | D and E boot from their own disks. |
 | 4 | A, B, D and E meet. | A, B, D and E meet. |

@@ -1,28 +1,26 @@
-# A token store lifts none of the assumptions about disks
+# An attempt to refute the assumptions
 
-The proofs of [T1](T01-older-groups.md), [T2](T02-restored-memory.md), [T3](T03-power-cut-of-a-whole-group.md), [T4](T04-reboot-after-a-death.md) and [three of five](T04-three-of-five.md)
-speak of the nodes alone. They also hold with a token store, or with any other witness outside the group.
+A model that wrote none of the proofs tried to refute each, on paper. It took no price for a proof.
 
-Each has one history in which a majority, on sound disks, acknowledges a write that the others never hear of. Let the witness be unreachable during that step, in both histories.
-The majority must still acknowledge the write, since a shard with a sound majority goes on. The witness then holds the same bytes in both histories, and cannot tell them apart either.
-
-So a witness could only end those waits if the group stopped without it whenever one voter is missing. That is one wait for another.
-What a store can do is settle a choice that the group has prepared in its log, as with [survivors](../evictions.md#five-that-have-lost-a-zone). The price there is the same: the majority that did not prepare it needs the store.
-
-## An only replica among several nodes
-
-A shard has its only replica on A, and so has the control group. That is usual once there are more shards than nodes.
-
-| | First history | Second history |
+| Assumption | Its verdict | What followed |
 | --- | --- | --- |
-| 1 | A is cut off from the other nodes and from the store. Its disk is copied. | The same. |
-| 2 | Nothing is written. | A client's put reaches A. A is all of the shard and all of the control group, so it must acknowledge the put: workflows that need no missing shard carry on. |
-| 3 | A has a power cut, and boots from its own disk. | A boots from the copy. |
-| 4 | The network heals, and another client reads. | The same. |
+| Older groups, [T1](T01-older-groups.md) | Holds for the nodes alone, by its first row. Refuted with a token store. | Known bug [1255](../bugs/1255-store-knows-no-members.md) |
+| Restored memory, [T2](T02-restored-memory.md) | Holds. A hypervisor's generation id could narrow it. | |
+| A power cut of all, [T3](T03-power-cut-of-a-whole-group.md) | Holds for the nodes alone. With a store it is a choice. | See below |
+| A death and a power cut, [T4](T04-reboot-after-a-death.md) | The same. But with a store, most of the 30 s are not proven. | Known bug [1256](../bugs/1256-survivors-are-named-late.md) |
+| [Three of five](T04-three-of-five.md) | Holds for the nodes alone, if the two are cut off before they die. Peers can tell a kill from a power cut. | The proof says so now |
+| A late keyed call, [T7](T07-late-keyed-call.md) | Holds. | |
+| A report after a restore, [T15](T15-ending-below-a-backup.md) | Holds. A backup below the oldest open snapshot would lack commits from before it began. | |
+| [Two restores](../bugs/27-feed-after-restores.md#why-a-chance-remains) | Some chance remains. Its size is a choice, and the offsets need only be near each other. | The promises say so now |
+| An only replica | Holds for an old copy on a single node without a store. Refuted for a damaged last write, and for several nodes. | [1254](../bugs/1254-damaged-last-write.md) is fixed, and [5](../bugs/05-old-disk-of-a-lone-voter.md) stays a known bug |
 
-Every disk, every memory and the store are the same in both. In the first the cluster is whole and must answer. So it answers in the second, without the put.
+## What a token store could change
 
-Placing the control group on a node of its own does not help, since the same histories can be played with both nodes. In every design, the nodes that a commit needs can be cut off together and rolled back together.
-And no design keeps the put, since its only copy is gone.
+T2, T3 and T4 each have a history in which a majority, on sound disks, acknowledges a write that the others never hear of. If the store is unreachable during that step, it holds the same bytes in both histories.
+So it can tell them apart only if such a majority waits for it. No design avoids both waits. Fermata lets a majority that is running go on without the store, and needs the store only after a second failure or a clean stop.
+The same goes for a single node, whose every commit would have to wait for the store.
 
-So the assumption cannot be dropped. It could be narrowed: if only the shard's node is rolled back, a control group elsewhere could have witnessed the put. That is [bug 5](../bugs/05-old-disk-of-a-lone-voter.md).
+## Two arguments of ours that were wrong
+
+- That the same holds for T1. Its history needs a change of members, and nothing promises one without the store.
+- That an only replica among several nodes has no fix, since its node may hold the control group too. That group could have three voters, and witness each commit.

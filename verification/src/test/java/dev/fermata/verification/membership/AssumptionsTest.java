@@ -65,6 +65,14 @@ class AssumptionsTest {
     assertNoStaleRead("n1");
   }
 
+  /** The store could have been told of each change of members. */
+  @Test
+  @KnownBug(number = 1255, failsWith = STALE)
+  void norDoesItWithATokenStore() {
+    fleet = Fleet.withTokenStore(3, 1);
+    anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs();
+  }
+
   /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */
   @Test
   @Assumption(that = "An only replica keeps its disk", failsWith = STALE)
@@ -174,6 +182,14 @@ class AssumptionsTest {
     fleet.scheduler.runFor(60_000);
 
     assertReadable(1);
+  }
+
+  /** Five seconds would have been enough to name the two as survivors. */
+  @Test
+  @KnownBug(number = 1256, failsWith = READABLE)
+  void soTheyDoWithATokenStore() {
+    fleet = Fleet.withTokenStore(3, 1);
+    twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied();
   }
 
   @Test

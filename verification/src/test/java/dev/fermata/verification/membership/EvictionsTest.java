@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Views;
-import dev.fermata.memory.MemoryObjects;
 import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,12 +131,7 @@ class EvictionsTest {
   }
 
   private static Fleet withTokenStore(int nodes) {
-    var fleet = new Fleet(1, 0);
-    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
-    IntStream.rangeClosed(1, nodes).forEach(i -> fleet.add("n" + i));
-    fleet.found("n1", 4, nodes);
-    fleet.awaitRest();
-    return fleet;
+    return Fleet.withTokenStore(nodes, 4);
   }
 
   private static void expectServiceWith(Fleet fleet, Load load, String... returning) {

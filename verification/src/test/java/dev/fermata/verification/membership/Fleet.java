@@ -108,6 +108,16 @@ final class Fleet {
     return fleet;
   }
 
+  /** Every node has a replica of each shard. */
+  static Fleet withTokenStore(int nodes, int shards) {
+    var fleet = new Fleet(1, 0);
+    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
+    IntStream.rangeClosed(1, nodes).forEach(i -> fleet.add("n" + i));
+    fleet.found("n1", shards, nodes);
+    fleet.awaitRest();
+    return fleet;
+  }
+
   private long[] delaysMicros(String from, String to) {
     packetsSent.merge(from, 1L, Long::sum);
     boolean cut = cutOff.contains(from) || cutOff.contains(to) || holes.contains(Set.of(from, to));
