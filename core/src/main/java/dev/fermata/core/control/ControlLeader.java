@@ -210,7 +210,7 @@ final class ControlLeader implements Server {
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
     splitter.enterInto(draft, loop.millis());
-    var planner = new RebalancePlanner(draft, heartbeats, heartbeats.leaderlessShards());
+    var planner = new RebalancePlanner(draft, heartbeats, heartbeats::isLeaderless);
     if (heartbeats.expectsMoreNodes()) {
       planner.repair();
     } else {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +59,8 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
   private final List<Spreading> spreading = new ArrayList<>();
   private final long ticksUntilLost;
   private final ControlTimings timings;
+  private final Map<Integer, Long> ledAtTick = new HashMap<>();
+  private long ticks;
   private boolean hasNews;
   private long ticksToAwaitArrivals;
 
@@ -103,7 +104,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     hasNews |=
         !entry.isUp()
             || entry.version != heartbeat.getVersion()
-            || !entry.requestRates.keySet().equals(heartbeat.getRequestRatesMap().keySet())
+            || heartbeat.getRequestRatesMap().keySet().stream().anyMatch(this::isLeaderless)
             || !heartbeat.getNode().equals(entry.node);
     entry.answerNow();
     entry.node = heartbeat.getNode();
@@ -111,6 +112,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     entry.wasMember = heartbeat.getWasMember();
     entry.version = heartbeat.getVersion();
     entry.requestRates = heartbeat.getRequestRatesMap();
+    entry.requestRates.keySet().forEach(group -> ledAtTick.put(group, ticks));
     entry.stateBytes = heartbeat.getStateBytesMap();
     entry.spareBytes = heartbeat.getSpareBytes();
     entry.silentTicks = 0;
@@ -175,11 +177,9 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     return leaders;
   }
 
-  /** Tells the shards that no node leads. It knows of none until all that are up have reported. */
-  IntPredicate leaderlessShards() {
-    boolean complete = entries.values().stream().allMatch(it -> !it.isUp() || it.node != null);
-    var led = leaders().keySet();
-    return group -> complete && group != Groups.CONTROL && !led.contains(group);
+  /** Whether nobody has led a shard for longer than an election and its report take. */
+  boolean isLeaderless(int group) {
+    return group != Groups.CONTROL && ticks - ledAtTick.getOrDefault(group, 0L) > timings.downTicks;
   }
 
   private String heardLater(String one, String other) {
@@ -215,6 +215,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     boolean changed = hasNews || ticksToAwaitArrivals == 1;
     ticksToAwaitArrivals = Math.max(0, ticksToAwaitArrivals - 1);
     hasNews = false;
+    ticks++;
     long oldestVersion = Long.MAX_VALUE;
     for (var entry : entries.values()) {
       long silence = ++entry.silentTicks;
