@@ -1,6 +1,8 @@
 // One forgery for each complaint of bookings.mjs. `says` is a part of the complaint that it must draw.
+import { ARENA } from '../load/bookings.mjs';
 import { bookingReasons, dueIn, isAnswer, isNeverRewound, lists, messages, notices, prepares, progress, reportsOf, reservations, seatedAt } from './bookings.mjs';
 import { amend, repeat, retell, rewrite, swap } from './doctoring.mjs';
+import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
 
 const steadySales = ({ bookings }) => bookings.filter((booking) => booking.outcome?.result && isNeverRewound(booking));
@@ -68,5 +70,9 @@ export const BOOKING_FORGERIES = {
   'progress is behind a reply': forgery('labels', progress, 'replies', (record, history) =>
     amend(record, reportsOf(sale(history)).at(-1), { state: 'running', progress: { notes: 0 } })),
   'a label is lost': forgery('labels', progress, 'replies', (record, history) => amend(record, reportsOf(sale(history)).at(-1), { labels: {} })),
+  'free seats are called contested': forgery('reasons', bookingReasons, 'no cause', (record, history) =>
+    retell(record, history.bookings.find(({ wish, outcome }) => wish.show === ARENA && wish.reserveMs > 0 && outcome), { state: 'aborted', reason: 'contested' })),
+  'free seats are called reserved': forgery('reasons', purchases, 'no cause', (record, history) =>
+    retell(record, history.commits.find(({ transaction }) => transaction?.take?.[0]?.key === ARENA), { state: 'aborted', reason: 'reserved' })),
   'a booking is vetoed by nobody': forgery('reasons', bookingReasons, 'no cause', (record, history) => retell(record, sale(history), { state: 'aborted', reason: 'vetoed' })),
 };

@@ -1,5 +1,5 @@
 // Bookings: prepares, reservations, messages, progress, labels and the notice of the end. Their tuples are judged by the replay.
-import { FIXED_TARIFF } from '../load/bookings.mjs';
+import { ARENA, FIXED_TARIFF } from '../load/bookings.mjs';
 import { FOREVER } from '../load/orders.mjs';
 import { canonical, clock, equal, groupBy, sum } from '../rig/basics.mjs';
 import { cite, earliest, effectsOf, isSuccess } from './history.mjs';
@@ -160,8 +160,8 @@ export function* bookingReasons(history) {
     const saidNo = (wanted) => votes.some(({ operation, status }) => operation === wanted && status === 402);
     const isFounded = {
       'sold-out': outcome.position, // The replay judges it there.
-      contested: wish.reserveMs > 0,
-      reserved: wish.reserveMs < FOREVER,
+      contested: wish.reserveMs > 0 && wish.show !== ARENA,
+      reserved: wish.reserveMs < FOREVER && wish.show !== ARENA,
       unpaid: saidNo('card'),
       vetoed: saidNo('debit'),
       withdrawn: requests.some(({ body }) => body?.wants === 'abort'),

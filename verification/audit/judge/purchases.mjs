@@ -1,4 +1,5 @@
 // Each purchase's outcome against what its services really said.
+import { ARENA } from '../load/bookings.mjs';
 import { equal } from '../rig/basics.mjs';
 import { cite, earliest } from './history.mjs';
 
@@ -84,7 +85,7 @@ function hasReason(history, workflow) {
   const wasCancelled = requests.some(({ op, sent }) => op === 'cancel' && sent < ack.ended);
   if (workflow.parcel && outcome.reason === 'cancelled') return wasCancelled;
   if (workflow.parcel && outcome.reason === 'declined') return said('book', 'ok');
-  if (outcome.reason === 'reserved') return workflow.transaction?.take?.some(({ channel }) => channel === 'seats');
+  if (outcome.reason === 'reserved') return workflow.transaction?.take?.some(({ channel, key }) => channel === 'seats' && key !== ARENA);
   // Where the reason is an observation, the replay checks it at its position.
   if (!input) return outcome.reason === 'no-match' && Boolean(outcome.position);
   switch (outcome.reason) {

@@ -6,12 +6,14 @@ import { compile } from '../rig/programs.mjs';
 import { FOREVER, put, take } from './orders.mjs';
 import { Participants } from './participants.mjs';
 
-const SHOWS = ['show0', 'show1', 'show2'];
+/** It has more seats than a run can reserve, so nobody may be told that others have them. */
+export const ARENA = 'arena';
+const SHOWS = ['show0', 'show1', 'show2', ARENA];
 const GUESTS = range(12).map((index) => `guest${index}`);
 export const FIXED_TARIFF = 'fixed';
 const CHANGING_TARIFFS = ['tariff0', 'tariff1'];
 const TARIFFS = [FIXED_TARIFF, ...CHANGING_TARIFFS];
-const OPENING = { put: [...SHOWS.map((show) => put('seats', show, 5)), ...TARIFFS.map((tariff) => put('prices', tariff, 1, { cents: 99 }))] };
+const OPENING = { put: [...SHOWS.map((show) => put('seats', show, show === ARENA ? 1_000_000 : 5)), ...TARIFFS.map((tariff) => put('prices', tariff, 1, { cents: 99 }))] };
 // The documents free a reservation "a moment" after its workflow has ended.
 const MOMENT_MILLIS = 5000;
 
@@ -28,9 +30,9 @@ export class Bookings {
     client.record.push({ kind: 'bookings' });
     await this.#deploy();
     await workload.open('box-office', OPENING, [...SHOWS, ...TARIFFS, ...GUESTS]);
-    workload.every(12, (number) => this.#book(`book-${number}`));
-    workload.every(4, (number) => workload.transact(`rival-${number}`, { take: [take('seats', dice.pick(SHOWS), dice.between(1, 2))] }));
-    workload.every(3, (number) => workload.transact(`seats-${number}`, { put: [put('seats', dice.pick(SHOWS), dice.between(1, 7))] }));
+    workload.every(4 * SHOWS.length, (number) => this.#book(`book-${number}`));
+    workload.every((4 / 3) * SHOWS.length, (number) => workload.transact(`rival-${number}`, { take: [take('seats', dice.pick(SHOWS), dice.between(1, 2))] }));
+    workload.every(SHOWS.length, (number) => workload.transact(`seats-${number}`, { put: [put('seats', dice.pick(SHOWS), dice.between(1, 7))] }));
     workload.every(0.5, (number) => this.#reprice(number));
     workload.every(5, () => client.read(this.#anyNode, [{ channel: 'seats' }], 1000));
     workload.every(2, () => this.#list(dice.pick(['guest', 'guest', 'extra']), dice.pick(GUESTS), dice.chance(0.7)));
