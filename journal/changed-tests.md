@@ -822,7 +822,7 @@ The new thief is as strict: no check changed, and a blank node worked out a shar
 | `ReplyDuringARewindTest.aLoopThatRunsOutOfTime…` committed unattended | It needs a waiver. The old demand is the test of open bug 1001 | **Weaker** |
 | The simulation's `Repairs` excused a pause over a reply if the program had two waits | It excuses one wait too, but no longer a listener that reminds | **Weaker** in the first, stricter in the second |
 | `ExecutionHarness.sent` and `WorkerStoriesTest` counted memos as calls | They leave out lasting memos | Slightly looser, and acceptable. The stories were not read |
-| `PurchaseCostTest` allowed 66,000 bytes | 75,000, since the check costs about 7,000 | Not read |
+| `PurchaseCostTest` allowed 66,000 bytes | 75,000, since the check costs about 7,000 | **Looser, and right.** It is a budget for speed, and a fix may cost that. The slack grew by about 2,000 bytes |
 
 ## Consumers, restores and the lease
 
@@ -850,8 +850,6 @@ A second reader also found as strict, or stricter: `ReverseProxyIT`, `PostgresMi
 
 ## Sound majorities, and the rest
 
-These still need a second reader.
-
 | Old | New |
 | --- | --- |
 | `RebootTest.aTokenWhoseHolderHasRebootedWaitsForAll` demanded a false status | It demands the true one, with the same wait |
@@ -861,3 +859,58 @@ These still need a second reader.
 | Six tests were marked `@Assumption` | They are marked `@KnownBug`, with the same bodies |
 | The simulation's `Participants` judged a confirm by whichever workflow had its id, and seed 1567 failed on a later one | One of another type counts as purged |
 | The audit's `parked-read-only` in `parts.mjs` let `upgrade --check` fail | It demands the exit code 0 again. It has not been run since |
+
+**Second reader, by reading.** `RebootTest`, `RulesTest`, `TrustedDiskTest` and `ReplicasTest` are as strict: each keeps its premise under the new rule, and its assertions. So are `LateShardTest` and replication's `SimulationTest`.
+`FaultInjector` and `Machines` only gained faults. Two were **looser**:
+
+- `Operator` started a blank node whenever a lost one shared a group with a disk that awaited any holder, which could hide an endless wait for a living one. And a new wording of the status made it vouch more often.
+- `Participants` took a status with a wrong or empty type for a purged trade.
+
+## Strictness that was put back
+
+A model that had written none of these tests did this. What it added has had no second reader, but [each new check has met a planted bug or a forgery](honest-checks.md).
+
+| Test | It had lost | Now |
+| --- | --- | --- |
+| `LedgerIT` | It resumed sales that were paused as `no-vote` | Mended above: it resumes nothing |
+| `ChaosIT` | With 18 cores in place of 12, nothing starved its nodes | The fault `starve` stops each node for half of the time, and excuses no late call. The booking stays: crowding also starved the stubs, whose times the checker trusts |
+| `RandomListenersTest` | The race of a call against a timer, and it ran 13 seeds where its bugs took up to 180 | The race is back, and CI runs 180 |
+| The audit's `parked-read-only` | `upgrade --check` could fail | Mended above: it must exit with 0 |
+| `CatchingUpTest`, the case of bug 761 | It skipped three hours, and looked only for the word `conflict` | No pause before the commit, one just after that names the mailbox, the same after a resume, and what a waiver commits, to the minute. A new case bounds catching up by the run's own timers |
+| The tests of bugs 62, 66 and 71 | They were called assumptions | Each is marked as a known bug, or passes |
+| `ResumingTest`, over 64 MiB | It expected the pause | The old demand is the test of bug 1125 |
+| A late request with no stamp | It covered only one that the node had held up | `OpenNodeIT` has the other, as a known bug |
+| `GeneratedRewindsTest` | It accepted any conflict before the last run | A conflict needs other deeds or a time in one. Programs whose deeds never change must commit |
+| `Repairs` | It excused a pause over a reply in any program with a wait | It needs a signal, or two if no cue changes the program's calls. That at once showed needless pauses in 5 of 400 seeds, which were then fixed. Programs that follow their cues are still excused |
+| `DossierLoad` | No child with a taken id in runs that purge | They are back, and are resumed and counted. After the shared child's purge the count is a range |
+| `Bounds` | It exempted the archive's responses | The exemption is gone |
+| `Till` | It did not count attempts that got only 429 | It counts them. Each delete or narrowing of the consumer allows one more round, and a fifth of the runs have neither |
+| `TriggersTest` | The clean-up was checked on 50 runs | On all 10,256 too |
+
+**Still weaker,** since the product cannot pass the old demand: `TimedOutWaitsTest.aWorkflowGoesOnOnceTheLateTupleIsTakenAway` needs a waiver, where a resume did. The resume was tried again, and the run pauses over a reply that no longer exists.
+`ReplyDuringARewindTest` needs one too, and its old demand is the test of bug 1001. After a waiver, the simulation checks less of a commit's deeds and signals.
+
+Also read by that model: `TriggerLoad` only gained the sales, and its own checks and share of runs are the same. `DocumentsIT` only knows one more release by name.
+The simulation of purges is **stricter** since purged ids stay in use: it no longer shields purges from delayed starts, and excuses no second run of a child. Its reuse of ids has lost its subject, and `UsedIdsTest` demands more than the case that it replaces.
+
+## The second pass over the review's bugs
+
+The same model read these diffs, and wrote none of them.
+
+| Old | New | Second reader |
+| --- | --- | --- |
+| `OrdersTest.norIsAMatchThatATimerHadBeaten` and `LatecomersTest` committed after a changed question | They expect a pause. The second keeps its commit with a GET | As strict on deeds, and **weaker on progress**. That is the price of keeping a reply from a changed question |
+| The gate of `MigratedCallsTest`'s program was a take | A read | No assertion changed, but the workload avoids that same pause |
+| One case each of `RepliesTest` and `RewoundLimitsTest` | One more waiver, after an asserted pause | The same results. **Weaker on progress** |
+| `PurchaseCostTest` allowed 75,000 bytes | 78,000, for a measured 75,688 | Looser, and a cost of fixes |
+| `SpaceModelTest` compared whole rows | It leaves out their new positions | As strict on what it had. The model does not check those |
+| Two cases of `HttpCallTransportTest` demanded that an answer is dropped at its timeout | That it waits, and is delivered | The old demand was the bug. Another case now shares its connection only by an option |
+| `DeclinedOnceCallsTest` sent GOAWAY with two last ids | With 0 | As strict, since a once call is now the first stream |
+| `RepairCommandsTest` scripted a call that a list had missed | One that a list has twice | Its subject moved to the homes. The test there was not read |
+| `NewcomerTest` demanded that a lost node is no longer sought | At most 40 packets in ten minutes | The old demand was bug 71 |
+| `ShardStallsTest` showed bug 66 without a restart | That history must be repaired, and the tests of the stall restart the leader | Stricter |
+| `RulesTest.holderMissesAReturn` and `TrustedDiskTest` cut off two voters | Three | As strict: each keeps its premise of one holder |
+| The simulation's `Operator` and `Participants`, which were looser above | A status must name the lost node, and only that one is started blank. Only a missing status counts as purged | **Mended.** `Operator` is stricter than it has ever been |
+
+Stricter, or the same: `ReloadedServersTest`, `TrueOutcomesTest`, `BusyParticipantTest`, `EvictionTest`, `EvictionWalk`, `SecurityIT` and `BodyAggregatorTest`.
+The tests that replace those of the open bugs 862, 944, 947 and 1000 were not all read.
