@@ -97,6 +97,24 @@ class CatchingUpTest {
     assertThat(run.result(Text.class).text()).isEqualTo("none late none none");
   }
 
+  /** Nothing had followed the question, so only its absence tells the two runs apart. */
+  @Test
+  void aMessageThatMayAnswerADroppedQuestionPausesIt() {
+    var plan = new Text("ask a, sleep 10, deed never");
+    cluster.put(Rewound.PLANS, plan);
+    var run = cluster.start("follow", new Text(""));
+    skip(1);
+    cluster.put(Rewound.PLANS, new Text("wait"));
+    cluster.take(Rewound.PLANS, plan, 1);
+    skip(10);
+    assertThat(run.status().hasPaused()).isFalse();
+
+    send(run, Rewound.LEFT, "to-a");
+
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(requests()).containsExactly("a");
+  }
+
   /** The first plan gets a message after 35 minutes. Its commit finds that the plan has changed. */
   private Run rewound(String plan, String newPlan) {
     cluster.put(Rewound.PLANS, new Text(plan));

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Plants one bug for each of the simulation's main checks, and all that a named test is to catch.
+ * Each falls within about 25 seeds, so a change that reshuffles them cannot hide it from 2,000.
  * Planting all the others takes too long for every build.
  */
 class PlantedBugsIT {
@@ -30,7 +31,7 @@ class PlantedBugsIT {
     assertThat(command).hasSizeGreaterThan(1);
 
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().putAll(Map.of("BUILT", "yes", "SEEDS", "300", "THREADS", "2"));
+    builder.environment().putAll(Map.of("BUILT", "yes", "SEEDS", "2000", "THREADS", "2"));
     var run = builder.start();
     var output = run.inputReader().lines().collect(joining("\n"));
     System.out.println(output);
