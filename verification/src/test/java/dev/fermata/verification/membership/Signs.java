@@ -8,10 +8,12 @@ import dev.fermata.api.Workflow;
 public final class Signs {
   public record Sign() {}
 
+  public record Input(String padding) {}
+
   private Signs() {}
 
   @Workflow
-  public static Sign await(Flow flow, Sign input) {
+  public static Sign await(Flow flow, Input input) {
     return flow.read(Channels.named("signs", Sign.class).at("k"));
   }
 }
