@@ -19,3 +19,5 @@ and fetch the view if its epoch is new to their lane (`CurrentView`).
 
 **Cost.** One round trip to the counter before each start of a workflow, each commit with children, and each request that uses another namespace's channel. Those of one lane share it. It was not measured.
 Starts now wait as soon as the control group has no majority, where they did after 2 s. A deploy or a grant takes one more entry of the control log.
+
+**What went wrong on the way.** A start took its place in the door's window only when it was sent. Now that it waited first, any number passed the door, and `OverloadTest` failed. It keeps a place meanwhile.

@@ -105,6 +105,11 @@ public final class Door {
       inFlight++;
     }
 
+    /** Keeps a place for a start that was let in and cannot be sent yet, until {@link #givenUp}. */
+    public void keepPlace() {
+      inFlight++;
+    }
+
     /** A window that is at least half used grows, so it doubles in each round trip. */
     public void answered(boolean homeHasEnough) {
       if (homeHasEnough) {

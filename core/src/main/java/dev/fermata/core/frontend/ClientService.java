@@ -66,12 +66,26 @@ public final class ClientService {
     private final Consumer<Outcome<Status>> then;
     private final long arrivedAtMillis = loop.millis();
     private Consumer<Admitted> next;
+    private boolean keepsPlace;
 
     private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
       this.id = id;
       this.window = door.to(Namespace.of(id), router.homeOf(id));
-      this.then = then;
+      this.then = then.andThen(_ -> leavePlace());
       this.next = next;
+    }
+
+    /** Without a place, any number of starts would pass the door while this one awaits the view. */
+    private void keepPlace() {
+      keepsPlace = true;
+      window.keepPlace();
+    }
+
+    private void leavePlace() {
+      if (keepsPlace) {
+        keepsPlace = false;
+        window.givenUp();
+      }
     }
 
     @Override
@@ -96,6 +110,7 @@ public final class ClientService {
     }
 
     private void start(Start.Builder start) {
+      keepPlace();
       var request = open(start, timings.timeoutMillis);
       load(
           start.getType(),
@@ -115,6 +130,7 @@ public final class ClientService {
     /** Runs a transaction, and answers once it has ended. */
     public void transact(CheckedTransaction checked) {
       var start = startOf(id, Program.TRANSACTION, checked.body().input());
+      keepPlace();
       var request = open(start, timings.longTimeoutMillis);
       if (checked.problem().isPresent()) {
         request.refuse(Why.INVALID, checked.problem().get());
@@ -147,6 +163,7 @@ public final class ClientService {
       } else {
         request.askThrough(window, asked, answered);
       }
+      leavePlace();
     }
   }
 
