@@ -16,6 +16,8 @@ that was busy with other work; the pages say which.
 | [Messages](messages.md) | Why a message is an answer and a reply a call, and what rewinds and migrations do to both |
 | [Messages and restarted timers](late-messages.md) | How a message keeps its place behind the timeouts that a rewind has undone |
 | [The transcript](transcript.md) | One check for all that reaches a rewound run, in place of the rules for late tuples and messages |
+| [The order of questions](order-of-questions.md) | How a reply that no run has had keeps its question |
+| [The order of arrival](order-of-arrival.md) | Positions for tuples and for the inputs of a home |
 | [What a migration compares](what-a-migration-compares.md) | One rule, and who checks each part of it |
 | [Starving waits](starving-waits.md) | What a sleep costs that starts again, and how a workflow says so |
 | [Simulating rewinds](simulating-rewinds.md) | Judging deeds and timers by what services saw |
@@ -128,6 +130,8 @@ that was busy with other work; the pages say which.
 | [What the fixes cost](cost-of-the-bug-round.md) | The purchase, before and after the fixes for an outside review |
 | [One page for each bug](bugs/) | The bugs found since `ed741bd2`: cause, fix, test, cost and review |
 | [What the fixes cost](cost-of-the-fixes.md) | The purchase, before and after them |
+| [Honest checks](honest-checks.md) | Checks that could not fail, features that met no fault, and documents that disagreed |
+| [An attempt to refute the assumptions](limits/outside-witness.md) | Which proofs held, and what a witness could add |
 | [The promises](promises.md) and [their checks](checks/) | The list that was frozen at `ed741bd2`, and the verdicts on it |
 | [A fresh reading](fresh-reading.md) | What someone new to the code found in it, and what was left alone |
 | [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |
