@@ -26,7 +26,8 @@ final class ForgottenQuestions {
   ForgottenQuestions(KnownCalls calls, ByteString secret) {
     this.calls = calls;
     this.secret = secret;
-    for (ByteString page; !(page = memo("forgotten", pages)).isEmpty(); pages++) {
+    for (; !memo("forgotten", pages).isEmpty(); pages++) {
+      var page = memo("forgotten", pages);
       for (var longs = page.asReadOnlyByteBuffer(); longs.hasRemaining(); ) {
         requests.add(longs.getLong());
       }

@@ -64,11 +64,13 @@ final class OutputOrder {
     }
     boolean isOutOfPlace = false;
     for (long wait : waitsOf(branch)) {
-      isOutOfPlace |=
-          !owedWaits.remove(wait)
-              && !owedWaits.subSet(wait & ~SAID, true, wait | SAID, true).isEmpty();
+      var forTheSame = owedWaits.subSet(wait & ~SAID, true, wait | SAID, true);
+      if (outputs.hash() == head.getOwedOutputs()) {
+        forTheSame.clear();
+      }
+      isOutOfPlace |= !owedWaits.remove(wait) && !forTheSame.isEmpty();
     }
-    return isOutOfPlace && outputs.hash() != head.getShownOutputs();
+    return isOutOfPlace;
   }
 
   /** Notes where a run stands that has got further than all before it, if anybody listens. */
@@ -76,7 +78,7 @@ final class OutputOrder {
     var open = new TreeSet<>(owedWaits.tailSet(0L));
     branches.forEach(branch -> open.addAll(waitsOf(branch)));
     head.clearOpenWaits().addAllOpenWaits(open);
-    if (owedWaits.isEmpty()) {
+    if (owedWaits.tailSet(0L).isEmpty()) {
       head.setShownOutputs(open.isEmpty() ? 0 : outputs.hash());
     }
   }
@@ -85,7 +87,7 @@ final class OutputOrder {
     owedReports.add(head.getShownReports());
     owedWaits.clear();
     owedWaits.addAll(head.getOpenWaitsList());
-    head.clearOrderWaived();
+    head.clearOrderWaived().setOwedOutputs(head.getShownOutputs());
     if (head.getMisplacedAt() > event) {
       head.clearMisplacedAt();
     }

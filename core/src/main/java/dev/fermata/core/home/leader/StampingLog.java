@@ -101,8 +101,9 @@ final class StampingLog implements HomeLog {
 
   /** A position serves the earlier inputs too, since none of them has been acknowledged. */
   private void release(String id, long upTo, @Nullable Position position) {
-    for (Queue<Waiting> queue;
-        (queue = waiting.get(id)) != null && queue.element().number() <= upTo; ) {
+    for (var queue = waiting.get(id);
+        queue != null && queue.element().number() <= upTo;
+        queue = waiting.get(id)) {
       var next = queue.remove();
       if (queue.isEmpty()) {
         waiting.remove(id);
