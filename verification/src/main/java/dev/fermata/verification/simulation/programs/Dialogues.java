@@ -134,7 +134,11 @@ public final class Dialogues {
       var time = Duration.ofMillis(step.millis());
       return switch (step.manner()) {
         case TIMED -> listen(time);
-        case FIRM -> listen(Duration.between(flow.now(), began.plus(time)));
+        case FIRM -> {
+          // A clock that jumps back must not make it wait for hours.
+          var left = Duration.between(flow.now(), began.plus(time));
+          yield listen(left.compareTo(time) < 0 ? left : time);
+        }
         case POLLING, POLLING_UNTIL -> poll(step.manner(), time);
         case FIRST ->
             flow.forkEach(List.of(true, false), (_, listens) -> listens ? listen() : sleep(time))
@@ -160,7 +164,7 @@ public final class Dialogues {
     private String poll(Manner manner, Duration time) {
       var heard = NOTHING;
       for (int i = 0; heard.equals(NOTHING); i++) {
-        if (manner == Manner.POLLING ? i == 4 : flow.now().isAfter(began.plus(time))) {
+        if (i == 4 || (manner == Manner.POLLING_UNTIL && flow.now().isAfter(began.plus(time)))) {
           break;
         }
         heard = listen(time.dividedBy(4));
