@@ -73,6 +73,15 @@ final class OutputOrder {
     return isOutOfPlace;
   }
 
+  /** A wait may have begun before another branch made the last output. */
+  void noteOpenWaits(Iterable<Branch> branches) {
+    if (!owedWaits.isEmpty() && outputs.hash() == head.getOwedOutputs()) {
+      for (var branch : branches) {
+        var _ = beginsOutOfPlace(branch);
+      }
+    }
+  }
+
   /** Notes where a run stands that has got further than all before it, if anybody listens. */
   void standsAt(Iterable<Branch> branches) {
     var open = new TreeSet<>(owedWaits.tailSet(0L));

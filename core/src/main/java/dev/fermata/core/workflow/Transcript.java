@@ -184,6 +184,7 @@ final class Transcript {
 
   /** Adds the line of the next event, which is no old one. */
   void add(Line line) {
+    order.noteOpenWaits(interpreter.tree().branches());
     if (OldLines.isTimeout(line) && head.getLostTimeouts() > 0) {
       head.setLostTimeouts(head.getLostTimeouts() - 1);
     }

@@ -47,6 +47,7 @@ class QuestionOrderTest {
           """
           ask confirm, hear confirm                  | ask insure, ask confirm, hear insure
           ask confirm, sleep 5, hear confirm         | ask insure, ask confirm, hear insure
+          ask confirm, sleep 5, hear confirm         | ask insure, hear insure
           ask confirm, sleep 5, hear confirm         | fork insure, ask confirm, hear insure
           ask confirm, sleep 5, hear confirm         | signal insure, fork confirm, hear insure
           ask confirm, sleep 5, hear confirm         | label insure, ask confirm, hear insure
