@@ -2,10 +2,12 @@ package dev.fermata.core.workflow;
 
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import dev.fermata.core.workflow.matching.Want;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,9 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
    */
   @Nullable Branch firstBefore(@Nullable Answer input, boolean onlyNew) throws PageWanted {
     var first = firstToHaveTuples(onlyNew);
+    if (first != null && unblocksRivalsOf(first)) {
+      first = firstToHaveTuples(onlyNew);
+    }
     if (first == null) {
       return null;
     }
@@ -57,6 +62,33 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
     first.tuplesCameAt = null;
     return first;
+  }
+
+  /**
+   * A blocked match may have read before its tuple came, and this one after its own later one did.
+   * So the blocked ones read once more after each tuple that is newer than all before.
+   */
+  private boolean unblocksRivalsOf(Branch first) {
+    if (!SerialOrder.isBefore(interpreter.seenUpTo, Objects.requireNonNull(first.tuplesCameAt))) {
+      return false;
+    }
+    var own = patternsOf(first);
+    for (var branch : interpreter.queues().onSpace()) {
+      if (branch.tuplesCameAt != null) {
+        interpreter.seenUpTo = SerialOrder.later(interpreter.seenUpTo, branch.tuplesCameAt);
+      } else if (blocks(branch) && branch.blockedOn != null) {
+        branch.blockedOn = null;
+        patternsOf(branch).stream()
+            .filter(it -> !own.contains(it))
+            .forEach(interpreter.channels().pageCache()::forget);
+      }
+    }
+    return true;
+  }
+
+  private static List<Pattern> patternsOf(Branch reader) {
+    var match = (Wait.Matching) Objects.requireNonNull(reader.waitingFor);
+    return match.wants().stream().map(Want::pattern).toList();
   }
 
   /** Another branch may have taken what one had found, so the first is looked at afresh. */

@@ -446,7 +446,7 @@ final class Transcript {
       newCalls.clear();
       head.clearMissedAt();
     }
-    if (old.isEmpty() && firstAfterUnsent == Long.MAX_VALUE) {
+    if (firstAfterUnsent == Long.MAX_VALUE) {
       noteWaits(awaitsAReply ? interpreter.tree().branches() : List.of());
     }
     if (old.isEmpty() && !holdsANewReply()) {
@@ -462,6 +462,7 @@ final class Transcript {
   private void noteWaits(Collection<Branch> branches) {
     for (var branch : branches) {
       if (branch.blockedOn != null
+          && !old.hasAMatchOf(branch.waitName)
           && branch.waitingFor instanceof Wait.Matching it
           && it.blocking()) {
         it.wants().stream()
@@ -469,7 +470,7 @@ final class Transcript {
             .forEach(want -> replyChannels.waitsOn(Inputs.hashOf(want.channel())));
       }
     }
-    if (order.lacksNothing()) {
+    if (old.isEmpty() && order.isKept()) {
       order.standsAt(branches);
     }
   }

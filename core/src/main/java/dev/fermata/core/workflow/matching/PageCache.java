@@ -226,6 +226,10 @@ public final class PageCache {
     return cursor != null && (cursor.steered || showsReservations());
   }
 
+  public void forget(Pattern pattern) {
+    cursors.remove(pattern);
+  }
+
   public void forget() {
     if (!cursors.isEmpty() || !totals.isEmpty()) {
       cursors = new HashMap<>();
