@@ -52,7 +52,7 @@ A workflow with a timer, a message or a waiting match stores two or three more m
 
 ## What it cannot do
 
-- A tuple that counts as data can move after a departure. A reply looks just like a job, unless its pattern names the workflow or its take had to wait.
+- A tuple that counts as data can move after a departure. A reply looks just like a job, unless its pattern names the workflow.
 - Two rounds of one loop with no output between them are the same wait.
 - It has no line for a reply that no run has had. [The order of questions](order-of-questions.md) and [the order of arrival](order-of-arrival.md) cover those.
 - Beyond 60,000 lines and picked tuples nothing more is noted, and the next new reply after a rewind pauses the workflow.

@@ -1,4 +1,4 @@
-# 1000: A reply that looks like data changed its question
+# 1000: A reply that looks like data can change its question (open)
 
 **Found by.** The model of the [transcript](../transcript.md), in 76 of 3,102 changed programs.
 
@@ -6,10 +6,13 @@
 
 **Cause.** Such a take looks like one of stock or of a job.
 
-**Fix.** Once a take has had to wait after an output, only a run with the same outputs gets that channel's tuples. A channel on which a match has turned false is exempt, so a worker whose job a rival takes goes on. A reply that is quicker than its wait is [still open](1160-quick-reply.md).
+**Fixes that failed.** Three were built, each narrower than the last, and all were taken out.
 
-**Fixes that failed.** Counting a `read` that had to wait paused every dossier of the simulation, which waits for a common gate after a changed label. Making such tuples full replies caused [1162](1162-awaited-stock.md).
+1. Any tuple that a match had to wait for after an output was a reply. That paused every dossier of the simulation, which reads a common gate after a changed label.
+2. Only takes counted. That caused [1162](1162-awaited-stock.md), and paused about 30 existing test cases, whose programs take a gate's or a watcher's tuple after a changed call.
+3. Such a tuple bound no later run, but only a run with the same outputs got it. Gates that follow a changed question still paused.
 
-**Cost.** A workflow whose POST or label changes, and which then has to wait for stock, is paused.
+None covered a reply that is there before its wait begins. Shards now know when a tuple came, so one that is younger than the question could count. But so is every balance and restocked item.
+To the interpreter "ask, and take the reply" is "get a quote, and take stock". The API would have to say which channels hold replies.
 
-**Test.** `QuestionOrderTest`, with `COMMON_CHANNEL`. The simulation does not change the questions on such a channel, since it would meet 1160.
+**Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.

@@ -6,6 +6,6 @@
 
 **Cause.** A rewind goes to the first false match, and only that one could get another tuple.
 
-**Fix.** Stock that was awaited binds no later run. And any match that stands where it stood may replace a tuple that is gone, on the terms of the one that turned false.
+**Fix.** That fix is undone. And any match that stands where it stood may replace a tuple that is gone, on the terms of the one that turned false.
 
 **Test.** `HarmlessRewindsTest.severalTuplesThatItHasWaitedForMayBeReplacedAtOnce`. No program of the simulation waits for stock after an output.

@@ -127,7 +127,7 @@ final class Orders {
       }
       default -> loops(flow);
     }
-    flow.read(GO.at("k"));
+    flow.take(GO.at("k"));
   }
 
   /** Two tuples of one channel, by patterns that overlap. */

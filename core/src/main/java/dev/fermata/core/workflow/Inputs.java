@@ -127,7 +127,6 @@ final class Inputs {
   Line ofMatch(Branch branch, Wait.Matching match, Finding finding) {
     var channels = interpreter.channels();
     var line = atWait(Line.Kind.MATCH, branch).setAlternative(finding.getAlternative());
-    line.setSaid(OutputOrder.saidBy(branch));
     for (var pick : finding.getPicksList()) {
       var want = match.wants().get(pick.getWant());
       if (!want.shared()) {

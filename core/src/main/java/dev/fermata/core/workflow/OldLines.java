@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.journal.Line;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,8 @@ final class OldLines {
   /** The next line is the last. */
   private final StoredLines stack;
 
-  private final ReplyChannels replyChannels;
+  /** The channels on which a rewind has undone a timeout. What waits take there are replies. */
+  private final Set<Long> lateChannels;
 
   private final Set<ByteString> answers = new HashSet<>(0);
   private final Map<Long, Long> waits = new HashMap<>(0);
@@ -37,9 +39,9 @@ final class OldLines {
   /**
    * @param cut the lines that a new rewind has cut off, the latest first. Null if there is none
    */
-  OldLines(StoredLines stack, ReplyChannels replyChannels, @Nullable List<Line> cut) {
+  OldLines(StoredLines stack, List<Long> lateChannels, @Nullable List<Line> cut) {
     this.stack = stack;
-    this.replyChannels = replyChannels;
+    this.lateChannels = new LinkedHashSet<>(lateChannels);
     if (cut != null) {
       push(cut);
     }
@@ -140,12 +142,16 @@ final class OldLines {
     return line.getKind() == Line.Kind.TIMER && line.getListeners() != 0;
   }
 
+  Set<Long> lateChannels() {
+    return lateChannels;
+  }
+
   void store() {
     stack.store();
   }
 
   private boolean isReply(Line.Pick pick) {
-    return pick.getAddressed() || replyChannels.isLate(pick.getChannel());
+    return pick.getAddressed() || lateChannels.contains(pick.getChannel());
   }
 
   private void push(List<Line> cut) {
@@ -154,7 +160,12 @@ final class OldLines {
         stack.set(i, stack.get(i).toBuilder().clearTurnedFalse().build());
       }
     }
-    replyChannels.cut(cut);
+    for (var line : cut) {
+      // A rewind to a timeout's last read leaves its timer fired.
+      if (!line.getTurnedFalse() || line.getAlternative() > 0) {
+        lateChannels.addAll(line.getMissedList());
+      }
+    }
 
     // Whoever has sent a reply may know of all that came before it.
     boolean isTold = false;

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>reply</em> is a message, a committed tuple that a wait gets by a pattern that names the
  * workflow, or one that it takes from a channel on which a rewind has undone a timeout. All other
- * tuples are data, which no run need take again. But data that a take has had to wait for may be a
- * reply too, so only a run with the same outputs gets it.
+ * tuples are data.
  *
  * <p>Invariant: without a waiver, a reply reaches only a run that has repeated all calls, reports,
  * timers and replies that came before it. An old reply goes to the wait that it had.
@@ -90,10 +89,7 @@ final class ReplyCheck {
     }
     int index = indexOfMatch(line, branch);
     var earlier = index < 0 ? null : old.get(index);
-    if (mayAnswerAnotherQuestion(earlier, line)) {
-      doubt = new Doubt(line, earlier != null, branch);
-      return false;
-    } else if (earlier != null && Inputs.areAlike(earlier, line)) {
+    if (earlier != null && Inputs.areAlike(earlier, line)) {
       return repeat(index, line);
     } else if (earlier != null && hasLostItsTuples(earlier, line) && mayReplace(earlier, line)) {
       return repeat(index, line);
@@ -107,18 +103,6 @@ final class ReplyCheck {
     }
     transcript.listen();
     return add(line);
-  }
-
-  private boolean mayAnswerAnotherQuestion(@Nullable Line earlier, Line match) {
-    var channels = transcript.replyChannels();
-    if (old.isReply(match)
-        || match.getPicksList().stream()
-            .noneMatch(it -> it.getTaken() > 0 && channels.wasAwaited(it.getChannel()))
-        || (earlier != null && earlier.getOutputs() == match.getOutputs())) {
-      return false;
-    }
-    return !transcript.hasRepeatedAllOutputs()
-        || (earlier != null && earlier.getSaid() != match.getSaid());
   }
 
   /** A rewind goes only to the first match that has turned false, and later ones may have too. */

@@ -133,11 +133,9 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private boolean mayHearAReply() {
-    var transcript = interpreter.transcript();
-    var known = transcript.replyChannels();
-    return transcript.old().toldTimeouts() > 0
-        || Inputs.channelsOf(match).stream()
-            .anyMatch(it -> known.isLate(it) || known.wasAwaited(it))
+    var old = interpreter.transcript().old();
+    return old.toldTimeouts() > 0
+        || !old.lateChannels().isEmpty()
         || match.wants().stream()
             .anyMatch(it -> interpreter.inputs().namesTheWorkflow(it.pattern()));
   }

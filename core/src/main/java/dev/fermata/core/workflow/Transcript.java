@@ -11,7 +11,6 @@ import dev.fermata.core.schema.journal.Line;
 import dev.fermata.core.schema.journal.TranscriptHead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +43,6 @@ final class Transcript {
   private final StoredLines past;
   private final OldLines old;
   private final OutputOrder order;
-  private final ReplyChannels replyChannels;
 
   /** The stored lines of the events that are still to be replayed. */
   private final Deque<Line> toReplay = new ArrayDeque<>(0);
@@ -86,12 +84,11 @@ final class Transcript {
     newCalls = new LinkedHashSet<>(head.getNewCallsList());
     outputs.excused().addAll(head.getExcusedCallsList());
     order = new OutputOrder(head, outputs);
-    replyChannels = new ReplyChannels(head);
     past = new StoredLines(calls, secret, "past lines", head.getPastLines());
     old =
         new OldLines(
             new StoredLines(calls, secret, "old lines", head.getOldLines()),
-            replyChannels,
+            head.getLateChannelsList(),
             journal.length() < head.getEvents() ? cutAt(journal.length()) : null);
 
     // A replay writes its lines again, since a migration can change what a program reports.
@@ -103,10 +100,6 @@ final class Transcript {
 
   OldLines old() {
     return old;
-  }
-
-  ReplyChannels replyChannels() {
-    return replyChannels;
   }
 
   boolean isNew(ByteString call) {
@@ -146,10 +139,6 @@ final class Transcript {
     // A tuple that no wait was open for would have gone to one that had timed out, as a spare one.
     boolean isSpare = head.getHadEnded() && reply.getKind() == Line.Kind.MATCH;
     return (!isSpare && old.toldTimeouts() > 0) || lacksATimeout() || !order.isKept();
-  }
-
-  boolean hasRepeatedAllOutputs() {
-    return order.isKept();
   }
 
   boolean hasCaughtUp() {
@@ -378,7 +367,7 @@ final class Transcript {
   void recallTimeoutsOn(ChannelId channel) {
     var memo = Keys.lasting(Keys.derive(secret, 0, "silence", channel.toByteString()));
     if (calls.answerTo(memo) != null && old.isEmpty()) {
-      replyChannels.timedOutOn(Inputs.hashOf(channel));
+      old.lateChannels().add(Inputs.hashOf(channel));
     }
   }
 
@@ -446,8 +435,8 @@ final class Transcript {
       newCalls.clear();
       head.clearMissedAt();
     }
-    if (firstAfterUnsent == Long.MAX_VALUE) {
-      noteWaits(awaitsAReply ? interpreter.tree().branches() : List.of());
+    if (firstAfterUnsent == Long.MAX_VALUE && old.isEmpty() && order.isKept()) {
+      order.standsAt(awaitsAReply ? interpreter.tree().branches() : List.of());
     }
     if (old.isEmpty() && !holdsANewReply()) {
       head.clearHeldAt().setWasListening(interpreter.inputs().anyListens());
@@ -455,24 +444,8 @@ final class Transcript {
     head.clearNewCalls().addAllNewCalls(newCalls);
     head.clearExcusedCalls().addAllExcusedCalls(outputs.excused());
     order.store();
-    replyChannels.store();
+    head.clearLateChannels().addAllLateChannels(old.lateChannels());
     calls.updateMemo(keyOf("transcript", 0), head.build().toByteString());
-  }
-
-  private void noteWaits(Collection<Branch> branches) {
-    for (var branch : branches) {
-      if (branch.blockedOn != null
-          && !old.hasAMatchOf(branch.waitName)
-          && branch.waitingFor instanceof Wait.Matching it
-          && it.blocking()) {
-        it.wants().stream()
-            .filter(want -> want.shared() && want.takes())
-            .forEach(want -> replyChannels.waitsOn(Inputs.hashOf(want.channel())));
-      }
-    }
-    if (old.isEmpty() && order.isKept()) {
-      order.standsAt(branches);
-    }
   }
 
   /** Takes the lines from this event on out of the past, and returns them, the latest first. */

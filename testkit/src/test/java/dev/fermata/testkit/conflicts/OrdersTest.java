@@ -9,7 +9,6 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.conflicts.Orders.Order;
-import dev.fermata.testkit.rewinds.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,7 +116,7 @@ class OrdersTest {
           cluster.put(Orders.OPEN, new Order("a"));
         });
 
-    Outcomes.assertDoubtsAReply(run); // The withdrawal may be a reply to the old question.
+    run.committed();
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));

@@ -16,7 +16,6 @@ final class Interviews {
   enum Way {
     MESSAGE,
     OWN_CHANNEL,
-    COMMON_CHANNEL,
     READ,
     /** A branch that is forked before the steps passes each message on. */
     RELAY
@@ -68,15 +67,11 @@ final class Interviews {
     return String.join(", ", heard);
   }
 
-  static Channel<Text> channelOf(Way way, String workflow) {
-    return REPLIES.at(way == Way.COMMON_CHANNEL ? "ann" : workflow);
-  }
-
   private static Text hear(Flow flow, Way way, Channel<Text> inbox) {
     return switch (way) {
       case MESSAGE -> flow.receive(BUYER).body();
-      case OWN_CHANNEL, COMMON_CHANNEL -> flow.take(channelOf(way, flow.id()));
-      case READ -> flow.read(channelOf(way, flow.id()));
+      case OWN_CHANNEL -> flow.take(REPLIES.at(flow.id()));
+      case READ -> flow.read(REPLIES.at(flow.id()));
       case RELAY -> flow.take(inbox);
     };
   }

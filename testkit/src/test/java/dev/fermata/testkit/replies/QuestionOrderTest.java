@@ -20,8 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
   "MESSAGE, false",
   "MESSAGE, true",
   "OWN_CHANNEL, false",
-  "COMMON_CHANNEL, false",
-  "COMMON_CHANNEL, true",
+  "OWN_CHANNEL, true",
   "READ, false",
   "RELAY, true"
 })
@@ -123,7 +122,7 @@ class QuestionOrderTest {
     if (way == Way.MESSAGE || way == Way.RELAY) {
       run.send(Interviews.BUYER, "1", new Text("yes"));
     } else {
-      cluster.put(Interviews.channelOf(way, run.id()), new Text("yes"));
+      cluster.put(Interviews.REPLIES.at(run.id()), new Text("yes"));
     }
     cluster.skip(ofMinutes(10));
   }

@@ -3,7 +3,6 @@ package dev.fermata.testkit.rewinds;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
-import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
@@ -11,8 +10,6 @@ import java.util.List;
 
 /** Programs with a slow call that nobody cancels, and that may or may not race their timer. */
 final class Latecomers {
-  record Search(@Http.Query String line) {}
-
   record Ask(String text) {}
 
   static final Channel<Ask> LINE = Channels.named("line", Ask.class).at("");
@@ -20,8 +17,6 @@ final class Latecomers {
   static final Operation<Ask, Ask> SLOW =
       Operation.of("shop", "approve", Ask.class).keyed().question();
   static final Operation<Ask, Ask> CHECK = Operation.of("clerk", "check", Ask.class).question();
-  static final Operation<Search, Ask> LOOK_UP =
-      Operation.of("clerk", "look", Ask.class).method("GET");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
   static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
   static final Duration HOUR = Duration.ofHours(1);
@@ -80,11 +75,7 @@ final class Latecomers {
    */
   @Workflow
   static void watchesAfterACall(Flow flow, Ask way) {
-    var line = flow.read(LINE);
-    var _ =
-        way.text().equals("by GET")
-            ? flow.call(LOOK_UP, new Search(line.text()))
-            : flow.call(CHECK, line);
+    flow.call(CHECK, flow.read(LINE));
     var verdict = flow.privateChannel(Ask.class);
     var _ = flow.spawn(branch -> branch.call(SLOW, way));
     var _ =

@@ -40,21 +40,13 @@ class LatecomersTest {
     bank = cluster.stub(Latecomers.PAY, Ask.class).answer(ask -> ask);
     shop = cluster.stub(Latecomers.SLOW, Ask.class);
     gate = cluster.stub(Latecomers.GATE, Ask.class);
-    cluster.stub(Latecomers.LOOK_UP, Latecomers.Search.class).answer(_ -> OLD);
     cluster.stub(Latecomers.CHECK, Ask.class).answer(ask -> ask);
-  }
-
-  @Test
-  void anApprovalThatFollowsAChangedQuestionIsInDoubt() {
-    Outcomes.assertDoubtsAReply(rewound("watchesAfterACall", "", "new"));
-
-    assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"remindsOnce", "watchesAfterACall"})
   void aLateApprovalShipsNothingThatWasRefunded(String type) {
-    rewound(type, "by GET", "new").committed();
+    rewound(type, "", "new").committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }

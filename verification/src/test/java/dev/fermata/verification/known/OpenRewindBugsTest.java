@@ -33,13 +33,10 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1160, failsWith = "the question that has the yes")
-  void aQuickReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
-    var run = begin("asksMoreAtANewPrice", "ann");
-    var question = mail.next();
+  @KnownBug(number = 1000, failsWith = "the question that has the yes")
+  void aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
+    var run = start("asksMoreAtANewPrice", "ann");
     cluster.put(REPLIES.at("ann"), YES);
-    mail.answer(it -> it);
-    question.answer(YES);
     raiseThePrice();
     desk.next().answer(YES);
 
@@ -62,10 +59,6 @@ class OpenRewindBugsTest {
 
   private Run start(String type, String input) {
     mail.answer(it -> it);
-    return begin(type, input);
-  }
-
-  private Run begin(String type, String input) {
     cluster.put(PRICES, new Price(cents));
     var run = cluster.start(type, new Text(input));
     cluster.skip(ofMinutes(1).dividedBy(2));
