@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Plants one bug for each of the simulation's main checks, and all that a named test is to catch.
- * Each falls within about 25 seeds, so a change that reshuffles them cannot hide it from 2,000.
+ * Plants one bug for each of ten of the simulation's checks, and all that a named test is to catch.
+ * Each falls within about five seeds, so a change that reshuffles them cannot hide it from 2,000.
  * Planting all the others takes too long for every build.
  */
 class PlantedBugsIT {
