@@ -874,7 +874,7 @@ A model that had written none of these tests did this. What it added has had no 
 | --- | --- | --- |
 | `LedgerIT` | It resumed sales that were paused as `no-vote` | Mended above: it resumes nothing |
 | `ChaosIT` | With 18 cores in place of 12, nothing starved its nodes | The fault `starve` stops each node for half of the time, and excuses no late call. The booking stays: crowding also starved the stubs, whose times the checker trusts |
-| `RandomListenersTest` | The race of a call against a timer, and it ran 13 seeds where its bugs took up to 180 | The race is back, and CI runs 180 |
+| `RandomListenersTest` | The race of a call against a timer, and it ran 13 seeds where its bugs took up to 180 | The race is back, and CI runs 180. Three then showed [an open bug](bugs/1282-a-listener-is-paused-needlessly.md), and are expected to fail in that one case |
 | The audit's `parked-read-only` | `upgrade --check` could fail | Mended above: it must exit with 0 |
 | `CatchingUpTest`, the case of bug 761 | It skipped three hours, and looked only for the word `conflict` | No pause before the commit, one just after that names the mailbox, the same after a resume, and what a waiver commits, to the minute. A new case bounds catching up by the run's own timers |
 | The tests of bugs 62, 66 and 71 | They were called assumptions | Each is marked as a known bug, or passes |
