@@ -14,7 +14,7 @@ Endings were treated as after-commit calls, whose service may refuse them. A ser
 
 After any refusal but a 409 the ending is sent again, with backoff and under the retry budget. It is `failed` in between. Calling it `pending` was simpler, but then no alert would fire for one such ending at a busy service.
 
-`onEnd` had the same words. Its service has promised nothing, and may forget its key, so a refusal still stops it. There the Javadoc was corrected, and not the code.
+`onEnd` had the same words. At first only its Javadoc was corrected, and [later the code](1222-refused-on-end.md).
 
 ## Test
 

@@ -8,7 +8,7 @@
 
 **Fix.** A call reserves that room before it leaves. Without it the call is unsent, and its home tries again.
 
-**What is left.** A disk that something else fills, or that fails. And a call still times out if its answer waits for a log that makes no progress, since only the home can decide between the two.
+**What is left.** A disk that something else fills, or that fails. [Timeouts](1220-answer-times-out-on-its-way.md) were fixed later.
 
 **Test.** `AnswersWithoutMemoryTest.aCallForWhoseAnswerTheDiskHasNoRoomIsNotSent`. The simulation has no scratch file.
 

@@ -9,3 +9,5 @@ No node can prevent it, and nothing was changed.
 **Why there is no fix.** The node writes the request once and reads one response. Its bytes are the same whether or not the proxy repeats, HTTP has no header that forbids it, and the service chooses the method.
 
 Refusing once deeds with such a method was weighed. It would stop programs whose services have no proxy, and leave their authors only `keyed()`, which repeats more.
+
+**Test.** `OpenCallBugsTest` shows it with the real nginx and two backends.

@@ -1,4 +1,4 @@
-# 1126: The Java client blames the wrong take (open)
+# 1126: The Java client blames the wrong take
 
 **Found by.** A model that read the project's journal and manual.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A status does not say which take has failed. This is what [442](442-honest-no-match-throws.md) left.
 
-**A fix.** None has been tried. The ending could name the take.
+**Fix.** Before it throws, the client reads at the transaction's position what each other take asked for. If one had too few, the `no-match` is true.
+
+Having the ending name the take would not do. Both takes fail at the node, which might name either.
+
+**What is left.** Each take is counted alone. If two overlap, and have enough only apart, the client still throws. What it says is true even then.
+
+**Cost.** Those reads, only after a `no-match` of a transaction that takes such a record.
 
 **Test.** `TypedTakesIT.oneThatItsConstructorChangesIsNotBlamedForTheMissOfAnother`.

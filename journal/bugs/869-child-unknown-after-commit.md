@@ -14,9 +14,16 @@ If it cannot in time, the answer is 503, never `running`, which would contradict
 | A hold on each child's id, in the commit's prepare | It is the whole cure, but makes up to thousands of homes parties to a commit. Not built. |
 | A home that knows no such id asks the parent | An id does not name its parent. |
 
-**What is left.** Whoever learns the id from one of the commit's tuples or after-commit calls, and not from its ack, can still be early. Asking for the parent's status first closes that. `EarlyNewsOfAChildTest` shows it.
-Holding the tuples or the calls back would let one shard's outage block other workflows' channels and services, and was not built.
+**The rest.** Whoever learnt the id from one of the commit's tuples or after-commit calls could still be early. So a worker now pins each child's id at its home before it commits. Pins existed already, to keep a child's outcome, and go when the parent has ended and no longer lists the child.
+A home that lacks a pinned workflow asks the parent. If that has committed, the request waits for the child, and otherwise the 404 is true.
+
+| Option | Why not |
+| --- | --- |
+| Hold the tuples or the calls back | One shard's outage would block other workflows' channels. |
+| Ask all shards before any 404 | Every 404 would need every shard, also where nobody has children. |
+
+`fermata show` and the lists do not wait in this way.
 
 **Test.** `EarlyNewsOfAChildTest`, which holds back the children's starts. A first test only slowed the logs, and passed without the fix too. The simulation only checked that each child ran in the end.
 
-**Cost.** The ack of a commit with children takes two more replicated writes, and waits while a child's home has no majority or is read-only. Other commits pay nothing.
+**Cost.** The ack of a commit with children takes three more replicated writes. The commit waits while a child's home has no majority. Other commits pay nothing.

@@ -6,9 +6,8 @@
 
 **Cause.** The list follows the queue's order. A call whose attempt failed between two pages moved behind the cursor.
 
-**Fix.** The command lists again until a list fits on one page, since each shard answers that from one state. After 20 passes it fails.
-An index by a key that a call keeps would also mend `fermata calls`, which can still miss a moving call, but every after-commit call would pay for it.
+**Fix.** At first the command listed again until a list fitted on one page. [The list itself](1224-list-of-calls-misses-one.md) now misses none, and that loop is gone.
 
-**Test.** `RepairCommandsTest.discardingAllFindsACallThatMovedBehindTheCursor`. The simulation runs no commands.
+**Test.** `LateRepairsTest`. The simulation runs no commands.
 
-**Cost.** One more list.
+**Cost.** None.

@@ -13,4 +13,4 @@ By the reviewer's reading, Node.js fixes the last stream when the GOAWAY is queu
 
 **Test.** `DeclinedOnceCallsTest`. The simulation has no sockets.
 
-**Cost.** A once call that crosses a GOAWAY is `lost` again.
+**Cost.** A once call that crosses a GOAWAY was `lost` again, until each got a connection of its own.

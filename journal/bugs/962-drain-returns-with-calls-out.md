@@ -6,4 +6,10 @@
 
 **Cause.** A drain's progress counts only replicas.
 
-**Open.** It should also count the calls that the node has out. No fix has been tried, and there is no test yet.
+**Fix.** A draining node without replicas *retires*: its workers drop their runs and take no work, as in a clean stop, and homes are told so. Once no lane has a once call out or a report unrecorded, its heartbeat says that, and the view shows it. The command waits for it. An `--undo` brings the workers back.
+
+Counting calls alone would not do. A run that is still there can be granted another just after the count was zero.
+
+**Test.** `CallsInCleanStopsTest.aNodeCanBeSwitchedOffOnceItsDrainIsDone`. The simulation's checker excuses a once call that is lost near a crash.
+
+**Cost.** A drain lasts as long as its slowest once call. The view and the API's answer have one more field.

@@ -1,0 +1,15 @@
+# A consumer's next attempt sent a deed whose post had got 410
+
+**Found by** the model that made a consumer's attempts one history, by reading.
+
+**How it showed.** A keyed deed timed out, and its service's late post got 410, which says that nobody waits. The next attempt sent the deed again under the same key. A service that had undone it could have answered from its record of that key.
+
+**Cause.** The history noted only a notice of cancellation as a withdrawal.
+
+**Fix.** A 410 is noted too. So is giving up a deed after its 202: its post will get 410, and the next attempt, at another home, cannot know when. That attempt pauses as `already-sent`.
+
+**What is left.** A service may give no 202 before its attempt has ended, and post later. The next attempt may then be on its way. Pausing after every keyed timeout would close that, and end unattended retries.
+
+**Test.** `ConsumerDeedsTest.norIsOneWhoseServiceIsToldByA410`. The simulation does not compare 410s across attempts.
+
+**Cost.** A consumer whose webhook times out needs an operator, as it did with `onCancel`.
