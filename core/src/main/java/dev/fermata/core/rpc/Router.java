@@ -51,6 +51,7 @@ public final class Router {
   private final Owner self;
   private final Lanes lanes;
   private final OverdueCalls overdueCalls;
+  private final TokenKeeper tokenKeeper;
   private final int lane;
   private final Loop loop;
   private final Monitor monitor;
@@ -71,6 +72,7 @@ public final class Router {
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network, Shared shared) {
     this.self = self;
     this.lanes = lanes;
+    this.tokenKeeper = new TokenKeeper(this, loop);
     this.overdueCalls = new OverdueCalls(this, self.getStart(), loop, shared.arrivedAnswers());
     this.lane = lane;
     this.loop = loop;
@@ -115,6 +117,10 @@ public final class Router {
 
   public OverdueCalls overdueCalls() {
     return overdueCalls;
+  }
+
+  public TokenKeeper tokenKeeper() {
+    return tokenKeeper;
   }
 
   public Pinger pinger() {
@@ -310,6 +316,8 @@ public final class Router {
       case STOPPING -> pinger.onStopping(node, packet.getStopping());
       case OVERDUE -> overdueCalls.onQuestion(node, packet);
       case UNANSWERED -> overdueCalls.onReply(node, packet.getId());
+      case BORROW_TOKEN -> tokenKeeper.onRequest(node, packet);
+      case LENT_TOKEN -> tokenKeeper.onAnswer(packet.getId(), packet.getLentToken());
       case PONG -> pinger.onPong(node, packet.getPong());
       default -> {
         return false;

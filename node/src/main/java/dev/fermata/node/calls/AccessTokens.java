@@ -1,18 +1,25 @@
 package dev.fermata.node.calls;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.TokenKeeper.Lender;
+import dev.fermata.core.schema.BorrowToken;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.node.loop.LaneLoop;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's access token for one OAuth client. It is fetched when a call needs it, and renewed once
  * half of its life has passed. It is only ever in memory. All lanes share it, since at some servers
- * a client's new token ends its last.
+ * a client's new token ends its last. For that reason it is borrowed from the cluster's keeper, if
+ * that has the same client.
  */
 final class AccessTokens {
   private static final int UNAUTHORIZED = 401;
@@ -47,6 +54,13 @@ final class AccessTokens {
   private boolean fetching;
   private long waitUntil = Long.MIN_VALUE;
   private String lastError = "";
+  private String lastDropped = "";
+  private boolean isBorrowed;
+
+  /** A server may bind a token to the address that has asked for it. */
+  private boolean mayBorrow = true;
+
+  private boolean borrowingHasWorked;
 
   AccessTokens(OAuthClient client, Loop clock) {
     this.client = client;
@@ -55,13 +69,17 @@ final class AccessTokens {
 
   /** Calls back with a token, or with the reason why there is none. No reason holds a secret. */
   synchronized void authorize(
-      LaneLoop lane, CallTransport server, Consumer<String> granted, Consumer<String> failed) {
+      LaneLoop lane,
+      Lender keeper,
+      CallTransport server,
+      Consumer<String> granted,
+      Consumer<String> failed) {
     if (!fetching && clock.millis() >= nextFetchAt) {
       fetching = true;
       long askedAt = clock.millis();
       waitUntil = askedAt + RENEWAL_MILLIS;
       lane.after(RENEWAL_MILLIS, this::goOnWithOldToken);
-      server.send(client.tokenRequest(), result -> onFetched(askedAt, result));
+      fetch(askedAt, keeper, server);
     }
     var usable = usableToken();
     if (usable != null) {
@@ -71,6 +89,57 @@ final class AccessTokens {
     } else {
       failed.accept(fetching ? "too many calls wait for a token" : lastError);
     }
+  }
+
+  private void fetch(long askedAt, Lender keeper, CallTransport server) {
+    Runnable askServer =
+        () -> server.send(client.tokenRequest(), result -> onFetched(askedAt, result, false));
+    if (!mayBorrow) {
+      askServer.run();
+      return;
+    }
+    var seal = new TokenSeal(client);
+    keeper.lend(
+        BorrowToken.newBuilder()
+            .setClient(seal.name())
+            .setRejected(seal.nameOf(lastDropped))
+            .build(),
+        bytes ->
+            seal.open(bytes)
+                .ifPresentOrElse(
+                    body -> onFetched(askedAt, new CallTransport.Responded(200, body), true),
+                    askServer));
+  }
+
+  /** Serves another node, as the keeper. */
+  synchronized void lend(
+      BorrowToken request, LaneLoop lane, CallTransport server, Consumer<ByteString> then) {
+    var seal = new TokenSeal(client);
+    if (!seal.name().equals(request.getClient())) {
+      then.accept(ByteString.EMPTY);
+      return;
+    }
+    if (token != null && seal.nameOf(token).equals(request.getRejected())) {
+      drop();
+    }
+    authorize(
+        lane,
+        Lender.NONE,
+        server,
+        lent -> then.accept(seal.seal(responseWith(lent))),
+        _ -> then.accept(ByteString.EMPTY));
+  }
+
+  /** Its lifetime makes the borrower ask again by the time that this node renews the token. */
+  private synchronized ByteString responseWith(String lent) {
+    long seconds = 2 * (Math.max(nextFetchAt, clock.millis()) - clock.millis()) / 1_000;
+    var fields =
+        Map.<String, Json>of(
+            "access_token",
+            new Json.Text(lent),
+            "expires_in",
+            new Json.Decimal(BigDecimal.valueOf(seconds)));
+    return new Json.Fields(new TreeMap<>(fields)).canonical();
   }
 
   private @Nullable String usableToken() {
@@ -92,6 +161,7 @@ final class AccessTokens {
   void observe(String used, CallTransport.Result result, Consumer<CallTransport.Result> then) {
     if (!(result instanceof CallTransport.Responded response)
         || response.status() != UNAUTHORIZED) {
+      noteAcceptance(result);
       then.accept(result);
       return;
     }
@@ -113,17 +183,26 @@ final class AccessTokens {
 
   private synchronized void dropIfCurrent(String used) {
     if (used.equals(token)) {
+      mayBorrow = !isBorrowed || borrowingHasWorked;
       drop();
     }
   }
 
+  private synchronized void noteAcceptance(CallTransport.Result result) {
+    borrowingHasWorked |=
+        isBorrowed
+            && result instanceof CallTransport.Responded response
+            && response.status() / 100 == 2;
+  }
+
   private void drop() {
+    lastDropped = String.valueOf(token);
     token = null;
     nextFetchAt = Long.MIN_VALUE;
     newUntil = clock.millis() + COUNTS_AS_NEW_MILLIS;
   }
 
-  private synchronized void onFetched(long askedAt, CallTransport.Result result) {
+  private synchronized void onFetched(long askedAt, CallTransport.Result result, boolean borrowed) {
     fetching = false;
     var fresh = result instanceof CallTransport.Responded response ? read(askedAt, response) : null;
     if (result instanceof CallTransport.Broken broken) {
@@ -131,6 +210,8 @@ final class AccessTokens {
     }
     if (fresh == null) {
       nextFetchAt = clock.millis() + PAUSE_AFTER_FAILURE_MILLIS;
+    } else {
+      isBorrowed = borrowed;
     }
     serveWaiters(fresh != null ? fresh : usableToken());
   }

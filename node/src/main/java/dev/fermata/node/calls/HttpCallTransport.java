@@ -1,8 +1,11 @@
 package dev.fermata.node.calls;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.ArrivedAnswers;
+import dev.fermata.core.rpc.TokenKeeper.Lender;
+import dev.fermata.core.schema.BorrowToken;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
 import dev.fermata.node.loop.LaneLoop;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,7 @@ public final class HttpCallTransport implements CallTransport {
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
   private final Logins logins;
   private final MemoryBudget memory;
+  private Lender keeper = Lender.NONE;
 
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
@@ -114,6 +119,40 @@ public final class HttpCallTransport implements CallTransport {
         other, latest, proxies, maxSockets, memory, spool, gate.arrived, logins);
   }
 
+  /** Gives the cluster this lane's lender of access tokens, and gets the way to their keeper. */
+  public void shareTokens(UnaryOperator<Lender> cluster) {
+    keeper = cluster.apply(this::lend);
+  }
+
+  private void lend(BorrowToken request, Consumer<ByteString> then) {
+    Login login;
+    try {
+      login =
+          routeOf(new Service(request.getService(), request.getBaseUrl(), Kind.USUAL, false))
+              .login();
+    } catch (IllegalArgumentException badUrl) {
+      login = null;
+    }
+    if (login == null || login.hasCertificate()) {
+      then.accept(ByteString.EMPTY);
+    } else {
+      logins.of(login, loop).lend(request, loop, serverOf(login), then);
+    }
+  }
+
+  private Lender keeperFor(Post post, Login login) {
+    return login.hasCertificate()
+        ? Lender.NONE
+        : (request, then) ->
+            keeper.lend(
+                request.toBuilder().setService(post.service()).setBaseUrl(post.baseUrl()).build(),
+                then);
+  }
+
+  private CallTransport serverOf(Login login) {
+    return (request, then) -> askForToken(login.server(), request, then);
+  }
+
   @Override
   public void send(Post post, Consumer<Result> then) {
     enqueue(post, false, then);
@@ -146,7 +185,8 @@ public final class HttpCallTransport implements CallTransport {
     }
     source.authorize(
         loop,
-        (request, result) -> askForToken(login.server(), request, result),
+        keeperFor(post, login),
+        serverOf(login),
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
           var open = routeOf(post);
@@ -166,14 +206,17 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private Route routeOf(Post post) {
+    boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
+    return routeOf(new Service(post.service(), post.baseUrl(), Kind.of(post), needsTunnel));
+  }
+
+  private Route routeOf(Service service) {
     if (credentials != latest.get()) {
       credentials = latest.get();
       routes.clear();
       logins.keepOnly(credentials);
     }
-    boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
-    return routes.computeIfAbsent(
-        new Service(post.service(), post.baseUrl(), Kind.of(post), needsTunnel), this::routeTo);
+    return routes.computeIfAbsent(service, this::routeTo);
   }
 
   private void askForToken(Endpoint endpoint, Post post, Consumer<Result> then) {

@@ -207,8 +207,8 @@ final class Node {
               tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
             }
           }
-          CallTransport http = callTransportFor(loop);
-          var callTransport = tracing == null ? http : tracing.around(http);
+          var http = callTransportFor(loop);
+          CallTransport callTransport = tracing == null ? http : tracing.around(http);
           var lane =
               new Lane(
                   nodeState,
@@ -221,6 +221,7 @@ final class Node {
           if (index == 0) {
             lane.announceSuspects(containment.suspects());
           }
+          http.shareTokens(lane.router().tokenKeeper()::connect);
           network.deliverTo(lane);
           started.complete(lane);
         });

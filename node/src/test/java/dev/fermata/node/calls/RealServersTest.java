@@ -13,6 +13,10 @@ import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once calls to nginx, directly and through Squid. */
@@ -135,6 +141,46 @@ class RealServersTest {
     assertThat(call(through("ann:p%40ss"), "https", "localhost"))
         .startsWith("unsent")
         .contains("matching localhost");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void aOnceCallOverTlsSpeaksHttp2OnlyIfItsServerHasNothingElse(HttpVersion other)
+      throws IOException {
+    var vertx = Vertx.vertx();
+    try {
+      var keys =
+          new PemKeyCertOptions()
+              .setCertPath(folder + "/bank.pem")
+              .setKeyPath(folder + "/bank.key");
+      var options = new HttpServerOptions().setSsl(true).setKeyCertOptions(keys).setUseAlpn(true);
+      var bank =
+          vertx.createHttpServer(
+              options.setAlpnVersions(Stream.of(HttpVersion.HTTP_2, other).distinct().toList()));
+      bank.exceptionHandler(_ -> {});
+      bank.requestHandler(
+          it ->
+              it.response()
+                  .end(
+                      it.path().endsWith("token")
+                          ? "{\"access_token\": \"t\"}"
+                          : it.version().name()));
+      var place = "://127.0.0.1:" + bank.listen(0, "127.0.0.1").await().actualPort() + "/v2";
+      // The request for the token needs the line of that path too.
+      save(
+          "https%1$s tls authority=ca.pem%nhttps%1$s oauth h2%1$s/token client_id=a client_secret=b"
+              .formatted(place));
+
+      assertThat(
+              call(
+                  through("ann:p%40ss"),
+                  "h2" + place,
+                  HttpOptions.getDefaultInstance(),
+                  ByteString.EMPTY))
+          .isEqualTo(other.name());
+    } finally {
+      vertx.close().await();
+    }
   }
 
   /** Squid repeats an idempotent request whose connection, if it is a used one, ends in silence. */

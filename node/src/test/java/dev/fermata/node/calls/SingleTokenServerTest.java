@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
+import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;
@@ -15,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,12 +30,19 @@ class SingleTokenServerTest {
   @AutoClose private final Vertx vertx = Vertx.vertx();
   private final AtomicInteger issued = new AtomicInteger();
 
-  @Test
-  void theLanesOfANodeShareOneToken(@TempDir Path folder) throws IOException {
+  @TempDir private Path folder;
+  private String url = "";
+  private ServiceCredentials credentials = ServiceCredentials.NONE;
+
+  @BeforeEach
+  void start() throws IOException {
     var server = vertx.createHttpServer().requestHandler(this::serve).listen(0, "127.0.0.1");
-    var url = "http://127.0.0.1:" + server.await().actualPort();
-    var line = "%1$s oauth %1$s/token?p=shop client_id=a client_secret=b".formatted(url);
-    var credentials = ServiceCredentials.read(Files.writeString(folder.resolve("headers"), line));
+    url = "http://127.0.0.1:" + server.await().actualPort();
+    credentials = credentialsOf("a");
+  }
+
+  @Test
+  void theLanesOfANodeShareOneToken() {
     var first = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
 
     var results =
@@ -42,6 +52,56 @@ class SingleTokenServerTest {
 
     assertThat(results).map(it -> ((Responded) it.join()).status()).containsOnly(200);
     assertThat(issued).hasValue(1);
+  }
+
+  @Test
+  void soDoItsNodesAlsoOnceTheServerHasEndedIt() {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    assertThat(Stream.of(other, keeper, other).map(this::statusAt)).containsOnly(200);
+    assertThat(issued).hasValue(1);
+
+    issued.incrementAndGet();
+
+    assertThat(Stream.of(other, other, keeper, other).map(this::statusAt))
+        .containsExactly(401, 200, 200, 200);
+    assertThat(issued).hasValue(3);
+  }
+
+  @Test
+  void aNodeWithAnotherClientFetchesItsOwn() throws IOException {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+
+    assertThat(Stream.of(keeper, borrowerFrom(keeper, credentialsOf("other"))).map(this::statusAt))
+        .containsOnly(200);
+    assertThat(issued).hasValue(2);
+  }
+
+  private HttpCallTransport borrowerFrom(HttpCallTransport keeper, ServiceCredentials own) {
+    var borrower = new HttpCallTransport(threads.loops().getFirst(), own, 8);
+    keeper.shareTokens(
+        lender -> {
+          borrower.shareTokens(
+              _ ->
+                  (request, then) ->
+                      lender.lend(
+                          request,
+                          bytes -> {
+                            assertThat(bytes.toStringUtf8()).doesNotContain("access_token");
+                            then.accept(bytes);
+                          }));
+          return Lender.NONE;
+        });
+    return borrower;
+  }
+
+  private int statusAt(HttpCallTransport node) {
+    return ((Responded) call(threads.loops().getFirst(), node, url).join()).status();
+  }
+
+  private ServiceCredentials credentialsOf(String client) throws IOException {
+    var line = "%1$s oauth %1$s/token?p=shop client_id=%2$s client_secret=b".formatted(url, client);
+    return ServiceCredentials.read(Files.writeString(folder.resolve(client), line));
   }
 
   private void serve(HttpServerRequest request) {

@@ -108,6 +108,17 @@ public final class Fulfilment {
   }
 
   @Workflow
+  public static String refundPatientlyIfStopped(Flow flow, Job job) {
+    long seconds = flow.tryTake(STOPS.at("")).isPresent() ? 3_600 : 2;
+    try {
+      return flow.call(REFUND.within(Duration.ofSeconds(seconds)), job).ref();
+    } catch (CallFailed e) {
+      flow.sleep(Duration.ofSeconds(3));
+      return "failed";
+    }
+  }
+
+  @Workflow
   public static void chargeOrLinger(Flow flow, Job job) {
     try {
       flow.call(CHARGE, job);

@@ -62,6 +62,7 @@ public final class HomeLeader implements Home.Listener {
   private final CallDispatcher dispatcher;
   private final StartGuard startGuard;
   private final AppendNotes appendNotes;
+  private final ReopenedCalls reopenedCalls;
   private final List<LeaderTask> tasks;
 
   private boolean purging;
@@ -134,6 +135,7 @@ public final class HomeLeader implements Home.Listener {
     startGuard =
         new StartGuard(
             home.workflows, new Starters(router, triggerRuns), triggerRuns, homeLog, loop);
+    reopenedCalls = new ReopenedCalls(home.workflows, router, loop);
     appendNotes = new AppendNotes(home.workflows, triggerRuns);
     tasks =
         List.of(
@@ -163,6 +165,7 @@ public final class HomeLeader implements Home.Listener {
     home.workflows.expectNone();
     slices.close();
     answerIntake.close();
+    reopenedCalls.close();
     coordinator.close();
     tasks.forEach(LeaderTask::close);
   }
@@ -191,7 +194,10 @@ public final class HomeLeader implements Home.Listener {
    * shard.
    */
   public Server guarding(Server next) {
-    Server noting = (request, reply) -> appendNotes.serve(request, reply, next);
+    Server noting =
+        (request, reply) ->
+            reopenedCalls.admit(
+                request.getHome().getAppend(), () -> appendNotes.serve(request, reply, next));
     return (request, reply) -> startGuard.serve(request, reply, noting);
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.state.CallsBySender;
 import dev.fermata.core.home.state.SuspendedIndex;
 import dev.fermata.core.home.state.SuspendedIndex.Due;
 import dev.fermata.core.home.state.WorkflowState;
@@ -221,7 +222,8 @@ final class TimerQueue implements LeaderTask {
         onChange(workflow);
       } else if (workflow != null && deadline != 0) {
         set(id, now + loop.timings().workflow().overduePollMillis);
-        overdueCalls.ifUnanswered(workflow.calls().overdueBySender(now), () -> expire(id, now));
+        overdueCalls.ifUnanswered(
+            CallsBySender.overdue(workflow.calls(), now), () -> expire(id, now));
       }
     }
     timerAt = Long.MAX_VALUE;

@@ -59,6 +59,9 @@ final class CallEntry {
   /** When its latest {@code Retry-After} ends, in shard time, or 0. */
   long notBefore;
 
+  /** The node that was sending this keyed call when it was last given up, or empty. */
+  String lastSender = "";
+
   /** Of its answer, or 0 if that is not known. Whoever changes the answer's contents resets it. */
   int checksum;
 
@@ -194,6 +197,7 @@ final class CallEntry {
     entry.read = call.getRead();
     entry.reply = call.getReply();
     entry.notBefore = call.getNotBefore();
+    entry.lastSender = call.getLastSender();
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
@@ -225,7 +229,7 @@ final class CallEntry {
 
   /** The stored form shares the answer and the intent, so a write copies neither. */
   void writeTo(Call.Builder stored) {
-    stored.setKind(kind).setDeadline(deadline).setNotBefore(notBefore);
+    stored.setKind(kind).setDeadline(deadline).setNotBefore(notBefore).setLastSender(lastSender);
     stored.setWaived(waived).setOwed(owed).setQuestion(question);
     stored
         .setIdentity(facts.getIdentity())

@@ -15,12 +15,10 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
-import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Retries;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -145,20 +143,6 @@ public final class CallTable {
       }
     }
     return owners;
-  }
-
-  /** By node, the {@code Fermata-Call} of each call that is being sent, and due by this time. */
-  public Map<String, List<String>> overdueBySender(long time) {
-    var overdue = new LinkedHashMap<String, List<String>>();
-    for (var entry : open) {
-      var owner = entry.delivery == null ? null : entry.delivery.owner();
-      if (owner != null && entry.deadline != 0 && entry.deadline <= time) {
-        overdue
-            .computeIfAbsent(owner.getNode(), _ -> new ArrayList<>())
-            .add(IdempotencyKeys.of(entry.call));
-      }
-    }
-    return overdue;
   }
 
   boolean isSending() {
@@ -429,6 +413,10 @@ public final class CallTable {
         entry.delivery.noteIn(deeds, answer);
       }
       var delivery = entry.delivery;
+      var sender = delivery.owner();
+      if (sender != null && entry.kind == Intent.Kind.KEYED && !Answers.isFromService(answer)) {
+        entry.lastSender = sender.getNode();
+      }
       detach(delivery.close(answer, time), time);
       participants.answered(entry, time);
       entry.delivery = delivery.isSpent() ? null : delivery;
