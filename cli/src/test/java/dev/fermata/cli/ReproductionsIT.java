@@ -31,4 +31,10 @@ class ReproductionsIT {
   void otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors() throws Exception {
     Reproduction.run(scratch, "many_successors.py");
   }
+
+  @Test
+  @Execution(CONCURRENT)
+  void noOnceCallIsLostOrDoubledThroughReloadsAndRestartsOfEitherSide() throws Exception {
+    Reproduction.run(scratch, "once_calls_through_restarts.py");
+  }
 }
