@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
  * @param respondedAt when the response is sent, which for a deferred answer is just the 202
  * @param ref unique to this visit, even among repeats; for a report, the digest that was reported
  * @param value the amount of a quote; 1 for yes and 0 for no
+ * @param unreadMicros for how long before {@code arrivedAt} it may have been in the stub's socket
  */
 public record ReceivedCall(
     Service service,
@@ -23,7 +24,8 @@ public record ReceivedCall(
     long respondedAt,
     Disposition disposition,
     String ref,
-    long value) {
+    long value,
+    long unreadMicros) {
 
   private static final String LETTERS =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789 .";

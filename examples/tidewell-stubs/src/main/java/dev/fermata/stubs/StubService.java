@@ -27,6 +27,7 @@ final class StubService {
   private final Service service;
   private final HttpBehaviour httpBehaviour;
   private final Callbacks callbacks;
+  private final LoopWatch loopWatch;
   private final RequestCounts requestCounts;
   private final StubListener stubListener;
 
@@ -39,11 +40,13 @@ final class StubService {
       Service service,
       HttpBehaviour httpBehaviour,
       Callbacks callbacks,
+      LoopWatch loopWatch,
       RequestCounts requestCounts,
       StubListener stubListener) {
     this.service = service;
     this.httpBehaviour = httpBehaviour;
     this.callbacks = callbacks;
+    this.loopWatch = loopWatch;
     this.requestCounts = requestCounts;
     this.stubListener = stubListener;
   }
@@ -54,7 +57,7 @@ final class StubService {
 
   void serve(Request request, byte[] body, EventLoop loop) throws IOException {
     var now = behaviour;
-    var call = decide(request, body, now);
+    var call = decide(request, body, now, loop);
     requestCounts.count(call);
     stubListener.visited(call);
     if (call.disposition() == Disposition.DEFERRED) {
@@ -67,7 +70,8 @@ final class StubService {
     }
   }
 
-  private ReceivedCall decide(Request request, byte[] body, Behaviour now) throws IOException {
+  private ReceivedCall decide(Request request, byte[] body, Behaviour now, EventLoop loop)
+      throws IOException {
     long arrivedAt = Clock.LOCAL.now();
     var asked = JSON.readTree(body);
     var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
@@ -86,7 +90,8 @@ final class StubService {
         service == Service.AUDITOR
             ? asked.path("digest").asText()
             : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
-        disposition == Disposition.THROTTLED ? 1_000L * HttpBehaviour.RETRY_AFTER_SECONDS : value);
+        disposition == Disposition.THROTTLED ? 1_000L * HttpBehaviour.RETRY_AFTER_SECONDS : value,
+        loopWatch.behindMicros(loop, arrivedAt));
   }
 
   private Disposition disposition(String subject, Behaviour now) {

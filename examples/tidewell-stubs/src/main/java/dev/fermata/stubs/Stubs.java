@@ -43,6 +43,7 @@ public final class Stubs implements AutoCloseable {
 
   private final VertxInternal vertx;
   private final Callbacks callbacks;
+  private final LoopWatch loopWatch;
   private final StubListener stubListener;
   private final RequestCounts requestCounts = new RequestCounts();
   private final Map<String, StubService> stubServices = new HashMap<>();
@@ -63,12 +64,14 @@ public final class Stubs implements AutoCloseable {
     this.vertx =
         (VertxInternal)
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
+    this.loopWatch = new LoopWatch(vertx.nettyEventLoopGroup());
     this.callbacks =
         new Callbacks(new AnyNode(vertx, loops, nodes, apiPaths, access), stubListener);
     for (var service : Service.values()) {
       stubServices.put(
           path(service),
-          new StubService(service, HttpBehaviour.STANDARD, callbacks, requestCounts, stubListener));
+          new StubService(
+              service, HttpBehaviour.STANDARD, callbacks, loopWatch, requestCounts, stubListener));
     }
   }
 
@@ -151,7 +154,8 @@ public final class Stubs implements AutoCloseable {
       Behaviour behaviour, HttpBehaviour httpBehaviour, Supplier<SslHandler> tls, int connections)
       throws IOException {
     var stubService =
-        new StubService(Service.SUPPLIER, httpBehaviour, callbacks, requestCounts, stubListener);
+        new StubService(
+            Service.SUPPLIER, httpBehaviour, callbacks, loopWatch, requestCounts, stubListener);
     stubService.behave(behaviour);
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {

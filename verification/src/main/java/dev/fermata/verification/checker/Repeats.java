@@ -73,12 +73,13 @@ record Repeats(Faults faults, long inFlightMicros) {
 
   /**
    * A send that was decided in time may arrive a little late, or very late from a frozen worker.
+   * The time that it may have waited in its service's socket does not count.
    */
   private boolean wasDecidedAfterRecording(WorkflowEvidence ended, Model model, Call repeat) {
     long closedBy = model.isDetached(repeat) ? repeat.arrivedAt() : ended.outcome().seenAt();
     long recordedBy = ended.confirmedAt(repeat).orElse(closedBy);
     long lastArrival = recordedBy + inFlightMicros;
-    return repeat.arrivedAt() > lastArrival
+    return repeat.arrivedAt() - repeat.unreadMicros() > lastArrival
         && !faults.frozenThroughout(lastArrival, repeat.arrivedAt());
   }
 }

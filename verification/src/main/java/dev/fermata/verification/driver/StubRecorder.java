@@ -25,7 +25,8 @@ public record StubRecorder(Consumer<Event> history) implements StubListener {
             call.respondedAt(),
             Handling.valueOf(call.disposition().name()),
             call.ref(),
-            call.value()));
+            call.value(),
+            call.unreadMicros()));
   }
 
   @Override

@@ -91,6 +91,7 @@ public sealed interface Event {
    * @param answeredAt when the service responded, be it only with "the answer follows"
    * @param ref unique to this request's answer; for a report, the digest that was reported
    * @param value the amount of a quote; 1 for yes and 0 for no
+   * @param unreadMicros for how long the service had been too busy to read its sockets promptly
    */
   record Call(
       String workflow,
@@ -103,8 +104,37 @@ public sealed interface Event {
       long answeredAt,
       Handling handling,
       String ref,
-      long value)
-      implements OfWorkflow {}
+      long value,
+      long unreadMicros)
+      implements OfWorkflow {
+    /** A request that its service read as it came. */
+    public Call(
+        String workflow,
+        String operation,
+        String subject,
+        String key,
+        String token,
+        long bodyDigest,
+        long arrivedAt,
+        long answeredAt,
+        Handling handling,
+        String ref,
+        long value) {
+      this(
+          workflow,
+          operation,
+          subject,
+          key,
+          token,
+          bodyDigest,
+          arrivedAt,
+          answeredAt,
+          handling,
+          ref,
+          value,
+          0);
+    }
+  }
 
   /** What a service did with a request. */
   enum Handling {

@@ -206,6 +206,21 @@ class CheckerTest {
   }
 
   @Test
+  void aLateRepeatMayHaveLainUnreadAtItsService() {
+    assertSound(crash(111, 290), lateApproval(139));
+  }
+
+  @Test
+  void butOnlyForAsLongAsThatWasBehind() {
+    assertBroken(Rule.FETCHED_ONCE, crash(111, 290), lateApproval(1));
+  }
+
+  private static Call lateApproval(long unread) {
+    return new Call(
+        "po-1", "approve", "", "approve/", "t", 7, 250, 250, Handling.DEFERRED, "again", 1, unread);
+  }
+
+  @Test
   void aFrozenWorkerMayLetGoOfALateRepeat() {
     assertSound(new Fault(Fault.Kind.FREEZE, "", 111, 249), approval("po-1", "again", 250));
   }
