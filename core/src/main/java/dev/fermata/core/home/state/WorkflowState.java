@@ -148,7 +148,8 @@ public final class WorkflowState {
       status.setSentKeys(calls.deeds.stored());
     }
     var built = status.build();
-    finalStatus = hasEnded() && !calls.hasDetached() ? built : null;
+    // A late 202 can still withdraw one of the keys.
+    finalStatus = hasEnded() && !calls.hasDetached() && !built.hasSentKeys() ? built : null;
     return built;
   }
 
