@@ -30,11 +30,6 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       order(returned.ending(), returned.deltas());
       return;
     }
-    var children = returned.ending().getCommitActions().getWorkflowsList();
-    if (run.childPins == null || !run.childPins.covers(children)) {
-      pin(children);
-      return;
-    }
     int bytes = returned.ending().getCommitActions().getSerializedSize();
     if (run.permit.isTooSmallFor(bytes)) {
       queueAsLarge(bytes);
@@ -43,15 +38,21 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     Consumer<LatestDeploy> loaded = run.then(latest -> order(latest.apply(), returned.deltas()));
     worker.grants.withCurrentView(
         () -> {
+          var children = returned.ending().getCommitActions().getWorkflowsList();
+          if (run.childPins == null || !run.childPins.covers(children)) {
+            pin(children);
+            return;
+          }
           var latest = new LatestDeploy(worker, returned.ending());
           latest.load(() -> loaded.accept(latest));
         });
   }
 
-  /** It keeps no turn meanwhile, since a child's home may be down. */
+  /**
+   * It keeps its permit, which bounds the pins under way, but no turn, since a home may be down.
+   */
   private void pin(List<Start> children) {
     run.conflictRetry.leave();
-    run.permit.release();
     var pins = new ChildPins(worker.router, run.id, children);
     run.childPins = pins;
     run.cancelRequest = pins::cancel;

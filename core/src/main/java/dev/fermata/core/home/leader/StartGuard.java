@@ -13,6 +13,7 @@ import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.schema.Starter;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,6 +55,11 @@ final class StartGuard implements LeaderTask {
   private final Set<String> underReview = new HashSet<>();
 
   private boolean mayHavePins = true;
+  private boolean isPageOfBacklog;
+
+  /** Where the next tick goes on with a pass. */
+  private String cursor = "";
+
   private boolean closed;
 
   /** When the next pass over the pins may begin. Never, while one is under way. */
@@ -122,9 +128,9 @@ final class StartGuard implements LeaderTask {
   @Override
   public void tick() {
     if (mayHavePins && loop.millis() >= nextPassAt) {
-      mayHavePins = false;
+      mayHavePins = !cursor.isEmpty();
       nextPassAt = Long.MAX_VALUE;
-      review(workflows.pins().after("", PAGE));
+      review(workflows.pins().after(cursor, PAGE));
     }
   }
 
@@ -136,7 +142,10 @@ final class StartGuard implements LeaderTask {
   }
 
   private void review(List<Pin> page) {
-    var asked = page.stream().filter(this::mayBeStruckOff).toList();
+    var sampled = page.isEmpty() ? null : page.get(loop.random().nextInt(page.size())).starter();
+    var asked = page.stream().filter(pin -> mayBeStruckOff(pin, sampled)).toList();
+    isPageOfBacklog =
+        page.stream().filter(pin -> !pin.starter().hasTrigger()).count() > asked.size();
     mayHavePins |= !page.isEmpty();
     underReview.clear();
     page.forEach(pin -> underReview.add(pin.workflow()));
@@ -163,10 +172,14 @@ final class StartGuard implements LeaderTask {
     }
   }
 
-  /** A trigger lists a run until it has ended, so there is no need to ask before that. */
-  private boolean mayBeStruckOff(Pin pin) {
+  /**
+   * A trigger lists a run until it has ended, so there is no need to ask before that. A child that
+   * has not started is most likely in a backlog, so a page asks only one parent about those.
+   */
+  private boolean mayBeStruckOff(Pin pin, @Nullable Starter sampled) {
     if (!pin.starter().hasTrigger()) {
-      return workflows.isOwn(pin.workflow());
+      return workflows.isOwn(pin.workflow())
+          && (pin.starter().equals(sampled) || workflows.find(pin.workflow()) != null);
     }
     var workflow = workflows.find(pin.workflow());
     return workflow != null && workflow.hasEnded();
@@ -209,7 +222,10 @@ final class StartGuard implements LeaderTask {
   }
 
   private void goOnAfter(List<Pin> page) {
-    if (page.size() == PAGE) {
+    cursor = page.size() == PAGE ? page.getLast().name() : "";
+    if (page.size() == PAGE && isPageOfBacklog) {
+      nextPassAt = loop.millis();
+    } else if (page.size() == PAGE) {
       review(workflows.pins().after(page.getLast().name(), PAGE));
     } else {
       nextPassAt = loop.millis() + loop.timings().workflow().triggerPollMillis;
