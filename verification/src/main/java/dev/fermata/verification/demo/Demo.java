@@ -84,7 +84,9 @@ public final class Demo {
 
     step("3. %d more, but now the approver is out to lunch.".formatted(SECOND_WAVE));
     rig.stubs().behave(Service.APPROVER, prompt.denying(REJECTIONS).by(Delivery.HELD));
-    var waiting = park(submit(SECOND_WAVE));
+    // A rejected purchase may have ended before its once call had a connection.
+    long neverAsked = unasked();
+    var waiting = park(submit(SECOND_WAVE), neverAsked);
     long fetched = recordedAnswersFetched();
 
     var victim =
@@ -110,13 +112,11 @@ public final class Demo {
   }
 
   /** Waits until each purchase has all answers but its approval, or has found its item sold out. */
-  private List<Status> park(List<Status> submitted) {
+  private List<Status> park(List<Status> submitted, long neverAsked) {
     var outcomes = submitted.stream().map(status -> rig.driver().await(status.id())).toList();
     progress("waiting", submitted.size(), () -> rig.stubs().held() + done(outcomes));
-    long answered = rig.stubs().requestCounts().requests(Service.APPROVER) * (SUPPLIERS + 1);
     Await.require(
-        "the quotes",
-        () -> recordedAnswersFetched() >= answered && rig.stubs().owed() == rig.stubs().held());
+        "the quotes", () -> unasked() <= neverAsked && rig.stubs().owed() == rig.stubs().held());
     var waiting = refresh(submitted).stream().filter(status -> !status.hasEnded()).toList();
     out.printf("   They hold no thread and no lock. Their workers: %s.%n", byWorker(waiting));
     return waiting;
@@ -148,6 +148,12 @@ public final class Demo {
     boolean sound = balanced && fetchedAgain == 0 && verdict.passed();
     step(sound ? "The books balance." : "THE BOOKS DO NOT BALANCE. This is a bug in Fermata.");
     return sound;
+  }
+
+  /** The quotes and credit checks that purchases whose approver was asked have not sent. */
+  private long unasked() {
+    return rig.stubs().requestCounts().requests(Service.APPROVER) * (SUPPLIERS + 1)
+        - recordedAnswersFetched();
   }
 
   private long recordedAnswersFetched() {
