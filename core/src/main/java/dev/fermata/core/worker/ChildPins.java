@@ -1,5 +1,8 @@
 package dev.fermata.core.worker;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
@@ -8,19 +11,19 @@ import dev.fermata.core.schema.Start;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Pins the ids of a run's children at their homes, before the run commits. Whoever learns an id
  * from the commit's effects is then not told that there is no such workflow.
  */
 final class ChildPins {
-  private static final int WINDOW = 64;
-
   private final Router router;
   private final String parent;
   private final List<String> ids;
+
+  /** By the first id of each. */
   private final Map<String, PendingRequest> open = new LinkedHashMap<>();
-  private int sent;
 
   ChildPins(Router router, String parent, List<Start> children) {
     this.router = router;
@@ -29,13 +32,18 @@ final class ChildPins {
   }
 
   boolean covers(List<Start> children) {
-    return sent == ids.size() && open.isEmpty() && ids.equals(idsOf(children));
+    return open.isEmpty() && ids.equals(idsOf(children));
   }
 
   void pin(Runnable then) {
-    while (open.size() < WINDOW && sent < ids.size()) {
-      send(ids.get(sent++), then);
-    }
+    pin(ids, then);
+  }
+
+  private void pin(List<String> some, Runnable then) {
+    some.stream()
+        .collect(groupingBy(router::homeOf, TreeMap::new, toList()))
+        .values()
+        .forEach(batch -> send(batch, then));
     if (open.isEmpty()) {
       then.run();
     }
@@ -50,21 +58,17 @@ final class ChildPins {
     open.values().forEach(PendingRequest::cancel);
   }
 
-  private void send(String id, Runnable then) {
+  private void send(List<String> batch, Runnable then) {
     var request = HomeRequest.newBuilder();
-    request.getPinBuilder().setWorkflow(id).getStarterBuilder().setParent(parent);
+    request.getPinBuilder().setParent(parent).addAllIds(batch);
     open.put(
-        id,
+        batch.getFirst(),
         router.askHome(
-            id,
+            batch.getFirst(),
             request,
             response -> {
-              if (response.hasRefusal()) {
-                send(id, then);
-              } else {
-                open.remove(id);
-                pin(then);
-              }
+              open.remove(batch.getFirst());
+              pin(response.hasChildren() ? response.getChildren().getIdsList() : batch, then);
             }));
   }
 

@@ -34,12 +34,15 @@ import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.PinChildren;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Starter;
 import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.schema.WorkflowIds;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Labels;
 import java.util.List;
@@ -132,10 +135,7 @@ public final class Home {
         command.getForget().getAttemptsList().forEach(attempts::forget);
         yield NOTHING;
       }
-      case PIN -> {
-        workflows.pins().add(command.getPin().getWorkflow(), command.getPin().getStarter());
-        yield NOTHING;
-      }
+      case PIN -> pin(command.getPin());
       case UNPIN -> {
         command.getUnpin().getIdsList().forEach(workflows.pins()::remove);
         yield NOTHING;
@@ -499,6 +499,19 @@ public final class Home {
     }
     workflow.expire(command, command.hasExpireUntil() ? command.getExpireUntil() : time);
     return NOTHING;
+  }
+
+  private HomeResponse pin(PinChildren children) {
+    var parent = Starter.newBuilder().setParent(children.getParent()).build();
+    var foreign = WorkflowIds.newBuilder();
+    for (var id : children.getIdsList()) {
+      if (workflows.isOwn(id)) {
+        workflows.pins().add(id, parent);
+      } else {
+        foreign.addIds(id);
+      }
+    }
+    return HomeResponse.newBuilder().setChildren(foreign).build();
   }
 
   private static HomeResponse childrenStarted(WorkflowState workflow) {

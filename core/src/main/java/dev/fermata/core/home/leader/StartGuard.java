@@ -84,8 +84,8 @@ final class StartGuard implements LeaderTask {
     var home = request.getHome();
     var start = home.hasChild() ? home.getChild() : home.getStart();
     if (home.hasPin()) {
-      underReview.remove(home.getPin().getWorkflow());
-      next.serve(request, arrive(home.getPin().getWorkflow(), reply));
+      home.getPin().getIdsList().forEach(underReview::remove);
+      next.serve(request, arrive(home.getPin().getIdsList(), reply));
       return;
     }
     if (!start.hasStarter()) {
@@ -93,7 +93,7 @@ final class StartGuard implements LeaderTask {
       return;
     }
     var id = start.getWorkflow();
-    var answer = arrive(id, reply);
+    var answer = arrive(List.of(id), reply);
     starters.ask(
         start.getStarter(),
         listed -> {
@@ -106,10 +106,10 @@ final class StartGuard implements LeaderTask {
         });
   }
 
-  private Consumer<Response> arrive(String id, Consumer<Response> reply) {
-    arriving.merge(id, 1, Integer::sum);
+  private Consumer<Response> arrive(List<String> ids, Consumer<Response> reply) {
+    ids.forEach(id -> arriving.merge(id, 1, Integer::sum));
     return response -> {
-      arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+      ids.forEach(id -> arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1));
       mayHavePins = true;
       reply.accept(response);
     };
