@@ -12,3 +12,5 @@ Spoiling the mark beforehand would be safe too, but a kill just then would leave
 **Test.** `TOKEN_MOVES_ONLY_AFTER_ITS_MARK` in `RulesTest`. The model takes a stop as one step, and the walks seldom kill within one sync.
 
 **Cost.** One more sync at a clean stop that leaves a token, and one field in format 10.
+
+The script that found it now gives no verdict: the moved volume no longer counts on its second machine, so its history ends there.
