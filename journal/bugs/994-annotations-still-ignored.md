@@ -14,11 +14,13 @@ The fix for inherited annotations had changed only the nodes' codec. And both co
 
 A deploy refuses such a bundle, and the test kit packs its class so that it sees the same. The client leaves to Jackson what a deploy refuses as inherited or bundled. Annotations of `javax.json` are refused too. Obeying those would have changed the JSON of programs that already run.
 
+The first fix passed its test and failed on real nodes. The test had asked about a class of the class path, but a program's loader drops what no code reaches, such as an annotation's class.
+
 The rule is still written twice, since the client runs on Java 17 by reflection, and the nodes must read class files.
 
 ## Test
 
-`InheritedAnnotationsTest`, which now holds the client to the same cases. The simulation's programs have no annotations.
+`InheritedAnnotationsTest`, which now holds the client to the same cases, and `BundledAnnotationsTest`, which deploys. The simulation's programs have no annotations.
 
 ## Cost
 

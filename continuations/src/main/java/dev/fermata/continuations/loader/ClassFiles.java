@@ -1,5 +1,6 @@
 package dev.fermata.continuations.loader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -156,10 +157,6 @@ public final class ClassFiles {
     return files;
   }
 
-  Map<String, byte[]> resources() {
-    return resources;
-  }
-
   private void add(String path, byte[] bytes) {
     if (!path.endsWith(SUFFIX)) {
       resources.put(path, bytes);
@@ -172,12 +169,17 @@ public final class ClassFiles {
   }
 
   /** No other annotation's class is needed, but a host must see what one of these stands for. */
-  private static boolean isBundle(ClassReader annotation) {
-    var type = new ClassNode();
-    annotation.accept(type, ClassReader.SKIP_CODE);
-    return type.visibleAnnotations != null
-        && type.visibleAnnotations.stream()
-            .anyMatch(it -> it.desc.endsWith("/JacksonAnnotationsInside;"));
+  private static boolean isBundle(byte[] classFile) {
+    return new String(classFile, ISO_8859_1).contains("/JacksonAnnotationsInside;");
+  }
+
+  /** The resources, and the class files that a host reads though no code reaches them. */
+  SortedMap<String, byte[]> readable() {
+    var all = new TreeMap<>(resources);
+    files.entrySet().stream()
+        .filter(file -> isBundle(file.getValue()))
+        .forEach(file -> all.put(file.getKey() + SUFFIX, file.getValue()));
+    return all;
   }
 
   private void collect(Class<?> root, Host host, boolean withNests) {
@@ -212,7 +214,7 @@ public final class ClassFiles {
         if (in != null) { // The loader reports a missing class where it is used.
           byte[] bytes = in.readAllBytes();
           var reader = new ClassReader(bytes);
-          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0 || isBundle(reader)) {
+          if ((reader.getAccess() & Opcodes.ACC_ANNOTATION) == 0 || isBundle(bytes)) {
             files.put(name, bytes);
             reader.accept(new UsedClasses(noteNames, withNests), 0);
           }

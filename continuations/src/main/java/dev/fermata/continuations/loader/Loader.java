@@ -97,7 +97,7 @@ public final class Loader {
     eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));
     stopIfRefused();
 
-    classLoader = new ProgramClassLoader(rewritten, files.resources(), host.classLoader());
+    classLoader = new ProgramClassLoader(rewritten, files.readable(), host.classLoader());
     eachOfLibraries(this::initializeLibrary);
     stopIfRefused();
     eachOfAuthor(this::initialize);

@@ -57,7 +57,7 @@ final class ProgramClassLoader extends ClassLoader implements Traps.Program {
   @Override
   public @Nullable URL getResource(String name) {
     byte[] bytes =
-        name.endsWith(".class")
+        name.endsWith(".class") && !resources.containsKey(name)
             ? rewritten.get(name.replaceFirst("\\.class$", "").replace('/', '.'))
             : resources.get(name);
     if (bytes == null) {

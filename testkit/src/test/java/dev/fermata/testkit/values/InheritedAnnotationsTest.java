@@ -2,19 +2,15 @@ package dev.fermata.testkit.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.core.workflow.binding.TypeCheck;
-import java.lang.annotation.Retention;
-import java.lang.annotation.RetentionPolicy;
+import dev.fermata.testkit.values.Bundles.Bundled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,19 +56,6 @@ class InheritedAnnotationsTest {
   sealed interface Vehicle {}
 
   record Van() implements Vehicle {}
-
-  @Retention(RetentionPolicy.RUNTIME)
-  @JacksonAnnotationsInside
-  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-  @interface Snake {}
-
-  @Snake
-  record Bundled(long discountCents) {}
-
-  @Test
-  void aBundleOfAnnotationsIsRefused() {
-    assertThat(problem(Bundled.class)).contains("Snake on Bundled");
-  }
 
   @Test
   void theClientLeavesToJacksonWhatADeployRefuses() {
