@@ -10,6 +10,7 @@ import dev.fermata.core.schema.journal.Event;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,21 +42,28 @@ final class AskedQuestions {
   /** How many messages the journal delivers. */
   private int messages;
 
+  private boolean hasComeToRest;
+
+  /** The hash of its calls, if it then waits for a reply. */
+  private @Nullable Long atOpenWait;
+
   AskedQuestions(Execution execution, MigrationQuestion migration) {
     this.execution = execution;
     this.migration = migration;
     old = migration.getBaseline();
   }
 
-  /** Sees each event of a replay. */
+  /** Sees each event, also beyond the replay. */
   void note(Branch branch, Event next) {
     if (!isReply(branch, next)) {
       return;
+    } else if (!execution.isReplaying()) {
+      comeToRest();
+      return;
     }
     messages += next.getVerb() == Event.Verb.RECEIVE ? 1 : 0;
-    var outputs = execution.interpreter().outputs();
     long event = execution.journal().position();
-    long calls = outputs.hash() - outputs.reports();
+    long calls = hashOfCalls();
     atReplies.put(event, calls);
     if (!old.containsCallsAtReplies(event)) {
       uncompared = next.getSubject();
@@ -66,6 +74,12 @@ final class AskedQuestions {
 
   void addTo(MigrationBaseline.Builder baseline) {
     baseline.putAllCallsAtReplies(atReplies);
+    comeToRest();
+    if (atOpenWait != null
+        && !execution.hasFailed()
+        && !migration.getPausedAs().equals("runaway")) {
+      baseline.setCallsAtOpenWait(atOpenWait);
+    }
     for (var call : execution.notes().madeCalls.values()) {
       if (call.getQuestion() && Outputs.mayAsk(call)) {
         baseline.addAskingQuestions(call.getCall());
@@ -107,11 +121,47 @@ final class AskedQuestions {
         run.inputs().anyListens()
             || migration.getHistory().getAnswersList().stream().filter(Answer::hasEnvelope).count()
                 > messages;
-    return expectsAReply && old.getAskingQuestionsList().stream().anyMatch(leftOut::contains)
+    if (expectsAReply && old.getAskingQuestionsList().stream().anyMatch(leftOut::contains)) {
+      return Optional.of(
+          "The new code leaves out a question that has been asked, and the next reply may be to"
+              + " that. Allow repeats if it may count all the same.");
+    }
+    comeToRest();
+    return old.hasCallsAtOpenWait()
+            && run.returnedRoot() == null
+            && !Objects.equals(atOpenWait, old.getCallsAtOpenWait())
         ? Optional.of(
-            "The new code leaves out a question that has been asked, and the next reply may be to"
-                + " that. Allow repeats if it may count all the same.")
+            "The workflow waits for a reply, and the new code first makes another call or wait."
+                + " Allow repeats if the reply may count after that.")
         : Optional.empty();
+  }
+
+  /** Notes where the run stands before the first reply that its journal lacks. */
+  private void comeToRest() {
+    if (hasComeToRest) {
+      return;
+    }
+    hasComeToRest = true;
+    var run = execution.interpreter();
+    var calls = run.calls();
+    if (run.tree().branches().stream().anyMatch(this::awaitsAReply)
+        && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall())) == null) {
+      atOpenWait = hashOfCalls();
+    }
+  }
+
+  private boolean awaitsAReply(Branch branch) {
+    var inputs = execution.interpreter().inputs();
+    return branch.waitingFor instanceof Wait.Matching match
+        && Inputs.listens(match)
+        && (match.hasMailbox()
+            || match.wants().stream()
+                .anyMatch(it -> it.shared() && inputs.namesTheWorkflow(it.pattern())));
+  }
+
+  private long hashOfCalls() {
+    var outputs = execution.interpreter().outputs();
+    return outputs.hash() - outputs.reports();
   }
 
   /** The questions that may have asked for a reply, and that the new program has not made. */

@@ -53,6 +53,27 @@ class MigratedRepliesTest {
     assertThat(versions.migrate(false)).contains("the next reply may be to that");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void noQuestionIsAddedBeforeAnOpenWait(By by) {
+    start("tell(flow, 1); [[|ask(flow);]] %s; return PRICE;", by);
+    versions.cluster.<Status>done(then -> versions.cluster.lane().clientService().pause("w", then));
+    reply(by);
+
+    assertThat(versions.migrate(false)).contains("first makes another call or wait");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneMayBeAddedAfterIt(By by) {
+    start("tell(flow, 1); %s; [[|ask(flow);]] return PRICE;", by);
+    versions.cluster.<Status>done(then -> versions.cluster.lane().clientService().pause("w", then));
+    reply(by);
+
+    migrateAndAnswer();
+    assertThat(versions.cluster.result("w")).isEqualTo("5000");
+  }
+
   @Test
   void aQuestionThatWasNeverAskedGetsNoReply() {
     start(

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class BundledAnnotationsTest {
   @Test
   void aDeployRefusesThem() {
-    assertThatThrownBy(() -> TestCluster.of(Bundles.class))
+    assertThatThrownBy(
+            () -> TestCluster.of(Bundles.class).start("discount", new Bundles.Bundled(1)))
         .hasMessageContaining("Snake on Bundled");
   }
 }
