@@ -44,9 +44,9 @@ public final class FenceWatch {
       Router router, ArchiveSettings settings, ArchiveCut.End end, Runnable then) {
     boolean fenced = end == ArchiveCut.End.FENCED;
     if (fenced) {
-      LOG.error(
+      LOG.warn(
           "Another cluster has been promoted from this one's archive. This one becomes read-only for"
-              + " good, and what it committed after the last cut is lost");
+              + " good, and adds a last cut if it still can");
     }
     var ended = settings.toBuilder().setState(fenced ? State.FENCED : State.OFF);
     return ControlRequests.control(

@@ -3,6 +3,7 @@ package dev.fermata.verification.commands;
 import dev.fermata.verification.simulation.IdleTraffic;
 import dev.fermata.verification.simulation.SeedRunner;
 import dev.fermata.verification.simulation.Simulation;
+import dev.fermata.verification.simulation.stories.Story;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -62,6 +63,20 @@ final class SimulateCommand implements Callable<Integer> {
     long first = from == null ? -SeedRunner.withAnArchive(seeds) : from;
     var seedRunner = SeedRunner.run(first, seeds, threads, maxFailures, System.out::println);
     System.out.println(seedRunner);
-    return seedRunner.failed().isEmpty() ? 0 : 1;
+    boolean passed = seedRunner.failed().isEmpty();
+    for (var story : from == null ? List.of(Story.values()) : List.<Story>of()) {
+      var runner =
+          SeedRunner.run(
+              story.firstSeed(),
+              Story.seedsBeside(seeds),
+              threads,
+              maxFailures,
+              System.out::println);
+      System.out.printf(
+          "%s: %d more from %d on, of which %d failed.%n",
+          story, Story.seedsBeside(seeds), story.firstSeed(), runner.failed().size());
+      passed &= runner.failed().isEmpty();
+    }
+    return passed ? 0 : 1;
   }
 }

@@ -22,6 +22,7 @@ import dev.fermata.verification.simulation.load.Services;
 import dev.fermata.verification.simulation.load.TenantLoad;
 import dev.fermata.verification.simulation.load.TicketThief;
 import dev.fermata.verification.simulation.load.TriggerLoad;
+import dev.fermata.verification.simulation.stories.Story;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.ClusterShape;
@@ -99,6 +100,20 @@ public final class Simulation {
   public static Report run(long seed, @Nullable Consumer<String> trace) {
     var world = new World(seed, trace);
     world.scheduler.setTimings(RandomTimings.draw(seed));
+    var story = Story.of(seed);
+    if (story.isPresent()) {
+      var script = story.get().in(world);
+      LogWatch.over(world, script);
+      return new Report(
+          seed,
+          script.shape(),
+          world.failures(),
+          world.digest(),
+          world.scheduler.millis(),
+          script.commits(),
+          script.hits(),
+          world.counts());
+    }
     var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world), seed < 0));
     LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);

@@ -3,6 +3,7 @@ package dev.fermata.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.verification.simulation.faults.Fault;
+import dev.fermata.verification.simulation.stories.Story;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -55,6 +58,16 @@ class SimulationTest {
     if (SEEDS >= 1_000) {
       assertThat(seedRunner.missed()).doesNotContain(Fault.values());
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyPromiseHoldsInEachStory(Story story) {
+    assertThat(
+            SeedRunner.run(
+                    story.firstSeed(), Story.seedsBeside(SEEDS), CORES, 5, System.out::println)
+                .failed())
+        .isEmpty();
   }
 
   /** In this seed a run was loaded and refused for ever, and so no virtual time passed. */

@@ -28,6 +28,12 @@ public enum Check {
    * A trigger makes each deed once for a tuple or a time, and commits only what its deeds bear out.
    */
   ONE_DEED,
+
+  /** A tuple that cannot be served waits, and every other gets its turn. */
+  FAIR_TURNS,
+
+  /** Once a promotion has returned, the old cluster answers and sends nothing. */
+  ONE_CLUSTER,
   /**
    * Inputs reach a program in the order in which they came, and a rewind gives no reply to another
    * question. One that changes no call or wait is invisible.
