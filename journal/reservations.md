@@ -94,5 +94,5 @@ A find that shows reservations is confirmed with a majority, since no claim chec
 
 ## What is left
 
-- A ticket whose release was lost at a restore's position lasts until its time is up. No command ends it sooner.
+- A ticket whose release was lost at a restore's position lasted until its time was up. [That is fixed](bugs/1193-ticket-outlives-a-restore.md).
 - After 32 requests in vain a reservation is `CONTESTED`, even if other copies are free. That was [fixed later](bugs/1021-contested-though-copies-are-free.md).

@@ -5,4 +5,8 @@
 **Cause.** We first took it for the endless rewind that other seeds showed at the time. But no workflow had over 39 appends. `PieceFeed` ends a piece by its bytes, purges and tickets, and not by the workflows that its commands load.
 It is the rest of [an earlier bug](long-tasks-in-a-restore.md).
 
-**Open.** Ending a piece after so many workflows should mend it, but costs a standby round trips, so [that patch](../experiments/restore-piece-cap.patch) needs a test and a measurement. The seed has since changed its story, and there is no test.
+**Fix.** A piece has at most 256 commands, in a backup's tail too. Its bookmark names that number, so a stage that an earlier release began keeps its numbering.
+
+**Test.** `StandbyTest.aBurstOfCommandsIsReplayedInSmallPieces`. The seed has since changed its story.
+
+**Cost.** A standby needs a round trip for every 256 commands of a shard. That was not timed at the peak.

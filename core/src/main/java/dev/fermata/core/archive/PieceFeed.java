@@ -91,6 +91,7 @@ public final class PieceFeed {
         .setCut(cut.getNumber())
         .setPosition(Archive.positionOf(cut))
         .setFirstPiece(progress.getPieces())
+        .setMaxCommands(FrozenShard.PIECE_COMMANDS)
         .build();
   }
 
@@ -198,6 +199,7 @@ public final class PieceFeed {
         piece.addCommands(command);
         var parsed = Stored.parse(Command.parser(), command.toByteArray());
         if (isSliceOfLongWork(parsed)
+            || piece.getCommandsCount() == stage.getMaxCommands()
             || (parsed.getHome().hasPurge() && ++purges == PURGES_IN_A_PIECE)
             || (parsed.getSpace().hasTicket() && ++tickets == TICKETS_IN_A_PIECE)) {
           break;

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The image of a shard's store at one moment. One thread at a time reads it, piece by piece. */
 public final class FrozenShard {
   public static final int PIECE_BYTES = 1 << 20;
+
+  /** A piece is applied without a break, however small its commands are. */
+  public static final int PIECE_COMMANDS = 256;
+
   public static final int BYTES_OF_AN_ENTRY = 96;
 
   /** Earlier keys are local to the shard, such as its clock and its restore progress. */

@@ -71,7 +71,9 @@ final class ShardBackup {
     var piece = image.nextPiece().setShard(shard).setNumber(pieces++);
     for (long bytes = 0; inTail && bytes < FrozenShard.PIECE_BYTES && !tail.isEmpty(); ) {
       bytes += tail.element().size();
-      piece.addCommands(tail.remove());
+      if (piece.addCommands(tail.remove()).getCommandsCount() == FrozenShard.PIECE_COMMANDS) {
+        break;
+      }
     }
     return piece.setLast(inTail && tail.isEmpty()).build();
   }

@@ -35,6 +35,7 @@ final class ShardLeader implements Server {
   private final Cuts cuts;
   private final BackupLeader backup;
   private final SplitCleaner cleaner;
+  private final StrayTickets strayTickets;
   private final ShardAdmission admission;
   private final WriteGate gate;
   private final Server front;
@@ -69,6 +70,7 @@ final class ShardLeader implements Server {
     cuts = new Cuts(shard.number, new CutHost(shard, term, space), shard.loop);
     backup = new BackupLeader(shard.number, shard.images, cuts, shard::freeze, shard.loop);
     cleaner = new SplitCleaner(shard, term);
+    strayTickets = new StrayTickets(shard);
     admission =
         new ShardAdmission(
             shard.scheduler, shard.log, home::flowOf, home::refusalOf, this::dispatch);
@@ -189,6 +191,7 @@ final class ShardLeader implements Server {
       archive.close();
     }
     cleaner.close();
+    strayTickets.close();
     programs.close();
     if (collector != null) {
       collector.close();
@@ -238,6 +241,7 @@ final class ShardLeader implements Server {
     gate.tick();
     if (gate.isOpen()) {
       home.tick();
+      strayTickets.tick();
     } else {
       home.tickReadOnly();
     }

@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +74,25 @@ class RestoredDeedsTest {
     bank.take("late", "stops");
 
     assertThat(bank.cluster.status("late").getEnding().getCommitted()).isTrue();
+  }
+
+  /** The backup has the ticket's grant, and nothing of it at its workflow's home. */
+  @ParameterizedTest
+  @ValueSource(strings = {"absent", "ended"})
+  void aTicketThatNoWorkflowWillReleaseIsFreed(String workflow) {
+    bank.put("ended", "stops", "{}", 1);
+    var ticket = TicketRequest.newBuilder().setMillis(ofDays(30).toMillis());
+    ticket.getIdBuilder().setWorkflow(workflow).getChannelBuilder().setName("stops");
+    ticket.addRowsBuilder().setTuple(ByteString.copyFromUtf8("{}")).setCount(1);
+    var router = bank.cluster.lane().router();
+    router.askSpace(router.shardOf(""), SpaceRequest.newBuilder().setTicket(ticket), 0, _ -> {});
+    bank.cluster.pass(ofSeconds(1));
+    bank.take("before", "stops");
+    assertThat(bank.cluster.status("before").getEnding().getReason()).isEqualTo("reserved");
+
+    restoreAfter(ofMinutes(1));
+    bank.take("after", "stops");
+    assertThat(bank.cluster.status("after").getEnding().getCommitted()).isTrue();
   }
 
   @Test

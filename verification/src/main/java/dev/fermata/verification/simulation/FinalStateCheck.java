@@ -25,14 +25,8 @@ final class FinalStateCheck {
 
   private final World world;
   private final SimulatedCluster fleet;
-  private final long strayTickets;
 
-  /**
-   * @param strayTickets how many reservations may be left to expire: those that were being granted
-   *     or freed at the cut from which this cluster was restored
-   */
-  FinalStateCheck(SimulatedCluster fleet, long strayTickets) {
-    this.strayTickets = strayTickets;
+  FinalStateCheck(SimulatedCluster fleet) {
     this.world = fleet.world;
     this.fleet = fleet;
   }
@@ -125,11 +119,7 @@ final class FinalStateCheck {
       return List.of(fleet.all().getFirst() + " knows of no cluster");
     }
     var shards = answer.getFirst().shards();
-    long tickets = shards.stream().mapToLong(it -> it.census().getReservations()).sum();
-    if (tickets > strayTickets) {
-      return List.of(
-          "%d reservations are left, and at most %d may be".formatted(tickets, strayTickets));
-    }
+
     return shards.stream()
         .filter(shard -> shard.leader() == null || !isIdle(shard.census()))
         .map(shard -> shard.toString().replace('\n', ' '))
@@ -140,6 +130,7 @@ final class FinalStateCheck {
     return census.getCommitting() == 0
         && census.getActive() == 0
         && census.getHolds() == 0
+        && census.getReservations() == 0
         && census.getServicesList().stream()
             .allMatch(
                 it -> it.getInFlight() + it.getWaiting() + it.getPending() + it.getFailed() == 0);

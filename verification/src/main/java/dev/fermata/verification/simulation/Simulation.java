@@ -47,9 +47,6 @@ public final class Simulation {
   private static final int RESHARD_POLL_MILLIS = 500;
   private static final int WAITS_SHOWN = 8;
 
-  /** When the shards were cut for a restore, in microseconds. */
-  private record CutTime(long notBefore, long notAfter) {}
-
   private final World world;
   private final History history;
   private final SeededRandom random;
@@ -77,7 +74,7 @@ public final class Simulation {
     this.clients = new Clients(fleet);
     this.clientLoad = new ClientLoad(fleet, clients, services);
     this.injector = new FaultInjector(fleet, clients);
-    this.finalStateCheck = new FinalStateCheck(fleet, 0);
+    this.finalStateCheck = new FinalStateCheck(fleet);
     this.largeChannel = new LargeChannel(fleet, clients);
     this.triggers = new TriggerLoad(fleet, clients, services);
     this.dossiers = new DossierLoad(fleet, clients, services);
@@ -141,12 +138,17 @@ public final class Simulation {
       finalStateCheck.check(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
-      var cut = new CutTime(backup.positionAskedAt(), backup.sealedAt());
-      restore(backup.manifest(), backup.manifest(), cut, backup::restoreThrough);
+
+      restore(
+          backup.manifest(), backup.manifest(), backup.positionAskedAt(), backup::restoreThrough);
     }
     if (archive != null && !world.hasFailed()) {
-      var cut = new CutTime(archive.positionAskedAt(), services.lostAt());
-      restore(archive.firstManifest(), archive.manifest(), cut, archive::promoteThrough);
+
+      restore(
+          archive.firstManifest(),
+          archive.manifest(),
+          archive.positionAskedAt(),
+          archive::promoteThrough);
     }
   }
 
@@ -154,7 +156,8 @@ public final class Simulation {
    * Discards the cluster, and restores another from its backup, perhaps under faults. The clients
    * go on there.
    */
-  private void restore(Manifest first, Manifest last, CutTime cut, Consumer<Clients> load) {
+  private void restore(
+      Manifest first, Manifest last, long positionAskedAt, Consumer<Clients> load) {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
     var origin = last.getOrigin();
@@ -163,9 +166,7 @@ public final class Simulation {
     services.moveTo(newClients);
     tenants.beforeRestore();
     dialogues.beforeRestore();
-    var newCheck =
-        new FinalStateCheck(
-            restored, fleet.appliedLog.tickets.changedBetween(cut.notBefore(), cut.notAfter()));
+    var newCheck = new FinalStateCheck(restored);
     Consumer<Runnable> finish = phase -> finish(phase, newClients, newCheck);
     finish.accept(() -> restored.bootstrap(newClients, first.getShards(), first.getOrigin()));
     finish.accept(
@@ -186,7 +187,7 @@ public final class Simulation {
       newCheck.check(false);
     }
     if (!world.hasFailed()) {
-      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), cut.notBefore())
+      new RestoreCheck(world, SerialOrder.text(origin.getPosition()), positionAskedAt)
           .judge(history, clientLoad.outcomes(), moved.outcomes());
       clientLoad.judgeReplies(moved);
     }

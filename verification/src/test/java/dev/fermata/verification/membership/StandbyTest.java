@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.archive.ArchiveReader;
+import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.verification.simulation.load.ArchiveLoader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,5 +112,27 @@ class StandbyTest {
     outside.objects.subMap("images", "j").clear(); // The promotion must have no image left to load.
 
     assertThat(standby.promoted().rows("done")).containsOnlyKeys("first", "between", "last");
+  }
+
+  @Test
+  void aBurstOfCommandsIsReplayedInSmallPieces() {
+    var world = new Region.Outside();
+    var busy = Region.archived(1, world, it -> it.setCutMillis(5_000));
+    var follower = Region.standby(2, world);
+    IntStream.range(0, 400).forEach(i -> busy.submit("w" + i, "reminder", 600, _ -> {}));
+    busy.awaitCuts();
+    var sizes = new ArrayList<Integer>();
+    var loader =
+        new ArchiveLoader(
+            follower.archive,
+            (step, then) -> {
+              sizes.add(step.getLoad().getCommandsCount());
+              follower.loader.steps().accept(step, then);
+            });
+    follower.fleet.<Boolean>await(
+        then -> loader.follow(busy.archive.latest(), () -> then.accept(true)));
+
+    assertThat(Collections.max(sizes)).isEqualTo(FrozenShard.PIECE_COMMANDS);
+    assertThat(follower.promoted().status("w0").hasEnding()).isFalse();
   }
 }

@@ -17,6 +17,9 @@ public final class ShardTimings extends TimingGroup {
   /** For so long an ended ticket refuses its request. A later copy of that only expires. */
   public static final long KEEP_ENDED_TICKET_MILLIS = 3_600_000;
 
+  /** The least time between a restored shard's searches for tickets that nobody will release. */
+  public static final long BETWEEN_TICKET_PASSES_MILLIS = 10_000;
+
   /** The period of the leader's checks of its home and its backup. */
   public static final long TICK_MILLIS = 100;
 

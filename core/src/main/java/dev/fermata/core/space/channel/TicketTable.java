@@ -115,6 +115,25 @@ public final class TicketTable {
     return page;
   }
 
+  /** Adds the live ones among so many tickets to a list. Returns where the rest begin, or null. */
+  public byte @Nullable [] findLive(byte @Nullable [] from, int most, List<TicketId> found) {
+    var keys = new ArrayList<byte[]>();
+    store.scan(
+        from == null ? Tables.TICKETS.bytes() : from,
+        Tables.TICKETS.end(),
+        (key, stored) -> {
+          keys.add(key);
+          var ticket = Stored.parse(Ticket.parser(), stored);
+          if (keys.size() <= most
+              && ticket.getRowsCount() > 0
+              && ownsKey.test(ticket.getId().getChannel().getKey())) {
+            found.add(ticket.getId());
+          }
+          return keys.size() <= most;
+        });
+    return keys.size() > most ? keys.getLast() : null;
+  }
+
   public void add(Ticket ticket) {
     store.put(named(Tables.TICKETS, ticket.getId()), ticket.toByteArray());
     store.put(deadlineKey(ticket), ticket.getId().toByteArray());

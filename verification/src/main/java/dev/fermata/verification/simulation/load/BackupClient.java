@@ -48,11 +48,6 @@ public final class BackupClient {
     return Objects.requireNonNull(whole).positionAskedAt;
   }
 
-  /** When the last shard was known to have sealed its part. */
-  public long sealedAt() {
-    return Objects.requireNonNull(whole).sealedAt;
-  }
-
   /** Loads the backup into a cluster that was founded for it, and lets that serve. */
   public void restoreThrough(Clients target) {
     var backup = Objects.requireNonNull(whole);
@@ -90,7 +85,7 @@ public final class BackupClient {
     private final List<List<Piece>> pieces = new ArrayList<>();
     private Manifest manifest = Manifest.getDefaultInstance();
     private long positionAskedAt;
-    private long sealedAt;
+
     private int shards;
     private boolean failed;
 
@@ -149,7 +144,7 @@ public final class BackupClient {
     }
 
     private void fetchUnlessDeployed(Manifest later) {
-      sealedAt = fleet.world.micros();
+
       if (later.getDeployedIn() == manifest.getDeployedIn()) {
         onEveryShard(this::fetch, this::finish);
       } else {

@@ -12,7 +12,6 @@ import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.tuple.Member;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,10 +39,8 @@ public final class TicketWatch {
 
   private record Granted(TicketRequest request, long deadline) {}
 
-  private record Change(TicketId ticket, long at) {}
-
   private final World world;
-  private final List<Change> changes = new ArrayList<>();
+
   private final Map<Tuple, Long> counts = new HashMap<>();
   private final Map<Attempt, Held> holds = new HashMap<>();
   private final Map<TicketId, Granted> tickets = new LinkedHashMap<>();
@@ -71,15 +68,6 @@ public final class TicketWatch {
       most.merge(tuple, (long) Collections.frequency(copies, copy), Math::max);
       check(tuple, Long.MAX_VALUE);
     }
-  }
-
-  /** How many tickets were granted or freed in this time, which is in microseconds. */
-  public long changedBetween(long from, long to) {
-    return changes.stream()
-        .filter(it -> from <= it.at && it.at <= to)
-        .map(Change::ticket)
-        .distinct()
-        .count();
   }
 
   void onApplied(int group, Object applied, Object result) {
@@ -120,7 +108,7 @@ public final class TicketWatch {
 
   private void onTicket(TicketRequest request, boolean isGranted, long time) {
     var id = request.getId();
-    changes.add(new Change(id, world.micros()));
+
     if (request.getRowsCount() == 0) {
       tickets.remove(id);
     } else if (isGranted && !request.getAddsUp() && !tickets.containsKey(id)) {
