@@ -22,7 +22,7 @@ The bound includes that minute. An attempt counts once its tuple has a deed, the
 
 ## Why the simulation missed it
 
-The simulation's consumer made no calls, and its checker knew deeds only by workflow.
+The simulation's consumer made no calls, and its checker knew deeds only by workflow. [A story](../stories.md) now catches it, planted as `refused-attempt-does-not-wait`.
 
 ## Cost
 

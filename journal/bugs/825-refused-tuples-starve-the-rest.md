@@ -28,7 +28,7 @@ The first passes spun while long keys, and not the limit, left no place. A model
 
 ## Why the simulation missed it
 
-It has a few dozen tuples, and its backlog ends. That is still so.
+It has a few dozen tuples, and its backlog ends. [A story](../stories.md) now catches both halves, planted as `refused-tuples-are-forgotten` and `backlog-starves-its-end`.
 
 ## Cost
 

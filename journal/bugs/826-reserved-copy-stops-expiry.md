@@ -26,7 +26,7 @@ Halving the copies after each refusal would need many transactions for each such
 
 ## Why the simulation missed it
 
-Nobody reserves on its expiry's channel. That is still so.
+Nobody reserves on its expiry's channel. [A story](../stories.md) now catches it, planted as `reserved-copy-stops-expiry`.
 
 ## Cost
 

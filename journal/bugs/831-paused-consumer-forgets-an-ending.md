@@ -22,7 +22,7 @@ A home keeps the outcome until the run is in neither place. `RunEndings` collect
 
 ## Why the simulation missed it
 
-No run of its consumer was ever paused.
+No run of its consumer was ever paused. [A story](../stories.md) now catches it, planted as `paused-consumer-forgets-endings`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Definitions, changes, pauses and resumes of a schedule read the agreed clock. Th
 
 ## Why the simulation missed it
 
-It never paused its schedule. It does now, but checks only that no time runs twice.
+It never paused its schedule. [A story](../stories.md) now catches it, planted as `change-dated-by-one-clock`.
 
 ## Cost
 
