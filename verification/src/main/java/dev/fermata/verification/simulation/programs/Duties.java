@@ -40,7 +40,7 @@ public final class Duties {
   @Workflow
   public static void chargeSlowly(Flow flow, Job job) {
     flow.call(entry("charge").keyed(), job);
-    flow.sleep(Duration.ofHours(1));
+    flow.sleep(Duration.ofSeconds(20));
   }
 
   @Workflow
