@@ -28,9 +28,11 @@ import dev.fermata.verification.simulation.world.Computer;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -57,6 +59,7 @@ final class Succession implements Script {
 
   private final World world;
   private final SeededRandom random;
+  private final Loop trueClock;
   private final Notary notary;
   private final Site old;
   private final Archive archive;
@@ -73,6 +76,7 @@ final class Succession implements Script {
   Succession(World world) {
     this.world = world;
     this.random = SeededRandom.of(world);
+    this.trueClock = world.scheduler.newLoop();
     this.notary = new Notary(world);
     this.old = skewed(new SimulatedCluster(world, ClusterShape.draw(random, true), this::fromOld));
     this.archive = new Archive(old.fleet().objects());
@@ -83,6 +87,7 @@ final class Succession implements Script {
   public void run() {
     open();
     tradeFor(random.between(2_000, 5_000), 300);
+    old.clients().later("the trade", 8_000, () -> {});
     injector.begin();
     tradeFor(random.between(1_000, 4_000), 300);
     world.scheduler.after(random.between(0, 4_000), injector::end);
@@ -159,6 +164,8 @@ final class Succession implements Script {
     old.fleet().objects().setConditions(20, blind ? 1 : 0);
     tradeFor(3_000, 300);
     tradeFor(fencedAt + Promotion.WAIT.toMillis() - world.scheduler.millis(), 4_000);
+    // The faults may have left it without a majority for longer than that.
+    old.await("the old cluster's last cut", () -> blind || archive.latest().getComplete());
     var promotion = Promotion.fence(archive, "standby", 0, word);
     isFenced = true;
     if (!promotion.stopsTheOldCluster() || (!blind && !promotion.losesNothing())) {
@@ -191,7 +198,7 @@ final class Succession implements Script {
   private void submit(String id) {
     var matter =
         "{'subject': '%s', 'until': %d}"
-            .formatted(id, world.scheduler.millis() + random.between(0, 2 * MAX_SKEW_MILLIS));
+            .formatted(id, trueClock.wallMillis() + random.between(0, 2 * MAX_SKEW_MILLIS));
     var request =
         switch (random.between(0, 3)) {
           case 0 -> Site.put(id, "matters", id, matter, 1);
@@ -286,6 +293,7 @@ final class Succession implements Script {
   private void finishAll(Site heir) {
     requests.forEach((id, request) -> heir.clients().expectSuccess(id, request, _ -> {}));
     heir.await("the repeats", heir.clients()::allAnswered);
+    boolean keysMayHaveExpired = world.clockJumpsMillis() > Duration.ofHours(1).toMillis();
     long sold = 0;
     for (var id : requests.keySet()) {
       var status = endOf(heir, id);
@@ -293,7 +301,7 @@ final class Succession implements Script {
         heir.await(
             "the deeds of " + id,
             () ->
-                notary.has("file", id)
+                (notary.has("file", id) || keysMayHaveExpired)
                     && notary.has("hold/confirm", id)
                     && notary.has("vote/confirm", id));
         sold++;
@@ -312,6 +320,10 @@ final class Succession implements Script {
   private Status endOf(Site heir, String id) {
     var status = heir.done(id, Site.status(id));
     for (int second = 0; !status.hasEnding() && second < 180; second++) {
+      // A vote can time out in the fenced cluster, and a clock that jumps can end a key's life.
+      if (Set.of("no-vote", "key-expired").contains(status.getPaused().getReason())) {
+        heir.clients().<Status>ask((lane, then) -> lane.clientService().resume(id, then), _ -> {});
+      }
       heir.pass(1_000);
       status = heir.done(id, Site.status(id));
     }

@@ -119,7 +119,8 @@ final class TriggerDuties implements Script {
   }
 
   private void theLastTupleGetsItsTurn() {
-    List.of("a1", "a2", "a3", "a4", "a5", "a6", "z").forEach(name -> putJob("backlog", name));
+    List.of("a1", "a2", "a3", "a4", "a5", "a6").forEach(name -> putJob("backlog", name));
+    site.done("the last job", Site.put("last-job", "backlog", "z", "{'name': 'z'}", 1));
     consume("backlog", "breed");
     if (!world.runUntil(() -> !distinct("note", "z", Post::workflow).isEmpty(), 60_000)) {
       world.fail(Check.FAIR_TURNS, "a tuple behind a lasting backlog gets no turn");
@@ -152,9 +153,10 @@ final class TriggerDuties implements Script {
         "clock",
         "{'kind': 'schedule', 'type': 'note', 'cron': '* * * * * *', 'timeField': 'name', 'overlap': 'allow'}");
     site.setPaused("clock", true);
-    long pausedAt = world.scheduler.millis() + SLOW_BY_MILLIS;
+    var trueClock = world.scheduler.newLoop();
+    long pausedAt = trueClock.wallMillis() + SLOW_BY_MILLIS;
     site.pass(random.between(10_000, 20_000));
-    long resumedAt = world.scheduler.millis() + SLOW_BY_MILLIS;
+    long resumedAt = trueClock.wallMillis() + SLOW_BY_MILLIS;
     site.clients().askOnly(List.of(site.fleet().all().getFirst()));
     site.setPaused("clock", false);
     site.clients().askOnly(List.of());
