@@ -7,7 +7,7 @@
 **Cause.** Every pause releases the workflow's votes, so that no row stays locked. The pause that guards against a second deed thus made one.
 
 **Fix.** `Withholding.mayBeConfirmed` names the prepares that the other cluster may have confirmed, and no pause releases those. The same mistake was in two more places, which now pause first: an append that gives a prepare up, as after a rewind, and an abort while a prepare has no answer.
-A prepare that times out is still released unasked, and the service's 409 shows it if that was wrong.
+A prepare that times out [is still released unasked](1363-restored-vote-times-out.md).
 
 **Test.** `RestoredDeedsTest.aVoteThatMayHaveBeenConfirmedOutlastsThePause`. The simulation lets a restored cluster overrule the old one's endings, since its operator resumes everything.
 

@@ -53,6 +53,11 @@ final class Errands {
   }
 
   @Workflow
+  public static void debit(Flow flow, Errand errand) {
+    flow.atCommit(Operation.of("bank", "debit", Empty.class).prepares(), new Order(flow.id(), 0));
+  }
+
+  @Workflow
   public static void regret(Flow flow, Errand errand) {
     hold(flow, errand);
     flow.sleep(Duration.ofSeconds(errand.seconds()));

@@ -41,6 +41,9 @@ final class Region {
     final NavigableMap<String, byte[]> objects = bucket.objects;
     final List<CallTransport.Post> posts = new ArrayList<>();
 
+    /** The operation that gets no response. */
+    String unanswered = "";
+
     /** Each region has a time of its own. This is that of the one which writes the archive. */
     LongSupplier clock = () -> 0;
 
@@ -74,7 +77,9 @@ final class Region {
         loop ->
             (post, then) -> {
               outside.posts.add(post);
-              loop.after(20, () -> then.accept(answer));
+              if (!post.operation().equals(outside.unanswered)) {
+                loop.after(20, () -> then.accept(answer));
+              }
             };
     fleet.replication = dev.fermata.replication.host.Settings.TINY;
     List.of("n1", "n2", "n3").forEach(fleet::add);

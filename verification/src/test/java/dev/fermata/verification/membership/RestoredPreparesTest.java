@@ -32,6 +32,20 @@ class RestoredPreparesTest {
     assertThat(outside.posts).as("the prepare and its ending").hasSize(2);
   }
 
+  @Test
+  @KnownBug(number = 1363, failsWith = "the release of a vote that may be confirmed")
+  void aVoteThatGetsNoAnswerIsNotReleasedUnasked() {
+    outside.unanswered = "debit";
+    old.submit("w", "debit", 0, _ -> {});
+    old.fleet.scheduler.runFor(3_000);
+    assertThat(outside.keysOf("w", "debit")).hasSize(1);
+    restoredTo(old.archive.latest());
+
+    assertThat(outside.keysOf("w", "debit/release"))
+        .as("the release of a vote that may be confirmed")
+        .isEmpty();
+  }
+
   private void prepare() {
     old.submit("w", "regret", 20, _ -> {});
     old.fleet.scheduler.runFor(3_000);
