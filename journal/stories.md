@@ -16,4 +16,5 @@ Making the random load that long would have slowed every seed several times over
 ## What they do not reach
 
 - `Succession` has its own checks, and not the checker of the serial order. Its heir meets no faults, and nobody resumes its restored workflows. The random load has all three.
+- Its operator deletes and defines a restored consumer, but a planted loss of the mark there was not caught in a short search. `RestoredDeedsTest` has that case.
 - `TriggerDuties` has 20 refused tuples, and a trigger remembers 10,000. So the planted bug also lowers that number.
