@@ -95,7 +95,7 @@ final class RunEnd {
         && !run.mailroom().isAwaited()) {
       throw new BranchStates(run.tree().branches()).deadlock(onSpace);
     }
-    run.hasWaited = onSpace;
+    run.hasWaited = true;
     run.channels().pageCache().forget();
     return new Pause.Waiting(run.queues().blockedOn());
   }
