@@ -868,14 +868,14 @@ A second reader also found as strict, or stricter: `ReverseProxyIT`, `PostgresMi
 
 ## Strictness that was put back
 
-A model that had written none of these tests did this. What it added has had no second reader, but [each new check has met a planted bug or a forgery](honest-checks.md).
+A model that had written none of these tests did this. What it added has had no second reader, and only [some of it](honest-checks.md) has met a planted bug.
 
 | Test | It had lost | Now |
 | --- | --- | --- |
 | `LedgerIT` | It resumed sales that were paused as `no-vote` | Mended above: it resumes nothing |
 | `ChaosIT` | With 18 cores in place of 12, nothing starved its nodes | The fault `starve` stops each node for half of the time, and excuses no late call. The booking stays: crowding also starved the stubs, whose times the checker trusts |
 | `RandomListenersTest` | The race of a call against a timer, and it ran 13 seeds where its bugs took up to 180 | The race is back, and CI runs 180. Three then showed [an open bug](bugs/1282-a-listener-is-paused-needlessly.md), and are expected to fail in that one case |
-| The audit's `parked-read-only` | `upgrade --check` could fail | Mended above: it must exit with 0 |
+| The audit's `parked-read-only` | `upgrade --check` could fail | It must exit with 0. It has now passed, from a real build of `5ddb48be`, with 556 workflows parked. No bug was planted for it |
 | `CatchingUpTest`, the case of bug 761 | It skipped three hours, and looked only for the word `conflict` | No pause before the commit, one just after that names the mailbox, the same after a resume, and what a waiver commits, to the minute. A new case bounds catching up by the run's own timers |
 | The tests of bugs 62, 66 and 71 | They were called assumptions | Each is marked as a known bug, or passes |
 | `ResumingTest`, over 64 MiB | It expected the pause | The old demand is the test of bug 1125 |

@@ -20,6 +20,9 @@ We expected the operator's help with splits, and the archive's exemption from th
 The rule for `reserved` is still generous where stock is scarce. A history does not show when a reservation was granted or freed, so each counts from its submission until three minutes after its outcome.
 It is sharp where stock is plentiful, which is four fifths of `chaos`.
 
+The audit's two forgeries were caught, in a run of `3-booked` that **failed**: about 660 bookings never ended. Its program puts a price into a request and then takes messages, so a new price now pauses it, as the manual says, and the audit never waives.
+Only one of them was read, but no other reason for a pause showed. The `booked` parts need a new program, or an operator.
+
 ## Features that met no fault
 
 `TenantLoad` runs one program in two namespaces, under equal ids, names and business keys. Each order pays under a key that it shares, uses a granted channel, answers a message, votes at its commit, and may be rewound past all that.

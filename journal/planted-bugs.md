@@ -4,7 +4,7 @@ A check that has never failed may be unable to. Each patch in [verification/plan
 one real mistake. `verification/planted/run` applies it to a scratch copy of the files that it touches,
 compiles those, and runs seeds from 1 upward until one fails.
 
-**The simulation of the whole cluster catches 60 of 65.** A scripted test catches each of the other five.
+[The latest run](#those-20-and-the-rest-again) is at the end. In the first, **the simulation of the whole cluster caught 60 of 65.** A scripted test catches each of the other five.
 All 65 were run at commit `ffe18162`. The six about prepares came later, and were run at `3a5743ed`.
 
 ## Caught
@@ -281,3 +281,35 @@ That was just after `a8f493be`. Any change to a protocol or the load changes wha
 | `waiver-lasts` | `ONE_RUN` | 4 |
 
 These 20 were not caught by their first 25 seeds (`feed-continues-lost-history` had not been applied): `ack-before-fsync`, `backup-seals-early`, `built-on-half-a-backup`, `candidate-keeps-incarnation`, `checkpoint-forgets-pasts`, `commit-skips-timestamp-cache`, `damage-reads-as-missing`, `feed-continues-lost-history`, `log-trimmed-before-flush`, `migration-ignores-revision`, `new-leader-forgets-reads`, `no-inquiries`, `old-machine-counts`, `past-stops-at-channels`, `prepare-after-settlement`, `scrub-is-ignored`, `token-keeps-mark`, `token-not-spent`, `unconfirmed-shard-leader`, `unsent-cancellation-notice`.
+
+## Those 20, and the rest again
+
+At `16faa6fc`, with up to 300 seeds each, 16 fell. So 25 seeds had simply been too few.
+
+| Patch | Caught by | Seed |
+| --- | --- | --- |
+| `ack-before-fsync` | `ONE_LOG` | 8 |
+| `backup-seals-early` | `EXACT_BACKUP` | 15 |
+| `candidate-keeps-incarnation` | `ONE_ENDING` | 50 |
+| `checkpoint-forgets-pasts` | `HONEST_ANSWERS` | 47 |
+| `damage-reads-as-missing` | `ONE_LOG` | 39 |
+| `feed-continues-lost-history` | `EXACT_BACKUP` | 15 |
+| `log-trimmed-before-flush` | `FINISHES` | 31 |
+| `migration-ignores-revision` | `HONEST_ANSWERS` | 135 |
+| `old-machine-counts` | `ONE_LOG` | 50 |
+| `past-stops-at-channels` | `NEVER_EARLY` | 15 |
+| `prepare-after-settlement` | `EXACT_BACKUP` | 218 |
+| `scrub-is-ignored` | `NOTHING_LEFT` | 24 |
+| `token-keeps-mark` | `ONE_LEADER` | 35 |
+| `token-not-spent` | `HONEST_ANSWERS` | 139 |
+| `unconfirmed-shard-leader` | `SERIAL_ORDER` | 4 |
+| `unsent-cancellation-notice` | `DELIVERED` | 231 |
+
+The other four are now in `missed`, with the tests that fail for them: `TimestampCacheTest` for `commit-skips-timestamp-cache` and `new-leader-forgets-reads`, the space's `StoriesTest` for `no-inquiries`,
+and `RestoreFaultsTest` for `built-on-half-a-backup`. The simulation was not taught to meet them sooner.
+
+Over that commit and the next few dozen, 109 of 141 patches were run, and each was caught in the end. Three needed a better check first: [two of the walls](honest-checks.md#features-that-met-no-fault), and `reply-to-a-dropped-call`, which a newer rule had come to hide.
+Time ran out before these had a verdict: `backlog-starves-its-end`, `change-dated-by-one-clock`, `deed-before-its-cut`, `lease-never-runs-out`, `paused-consumer-forgets-endings`, `promotion-hides-its-loss`, `question-may-move`, `refused-attempt-does-not-wait`, `refused-tuples-are-forgotten`, `reserved-copy-stops-expiry`, `restored-pause-releases-votes`, `retry-keeps-the-failure`, `rewind-loses-reservation`, `split-before-last-writes`, `split-keeps-foreign-tickets`, `split-serves-old-map`, `take-trusts-its-ticket`, `ticket-expires-early`, `ticket-ignores-holds`, `tickets-never-add-up`, `timeout-claims-nothing`, `timers-by-wall-clock`, `timers-fire-early`, `trusted-old-disk`, `tuples-in-any-order`, `unanswered-deed-not-owed`, `unconfirmed-status`, `unfenced-append`, `unproven-votes-count`, `unused-prepare-confirmed`, `vote-outlasts-rewind`, `waiver-lasts`.
+
+`PlantedBugsIT` plants those in `missed`, and a sample, in every build. With a sample of 20 it took 1,293 s beside the rest of the suite, where we had guessed 500. `ack-before-fsync` had fallen at seed 8, and then took 142.
+So the sample is now ten that fall within about five seeds.
