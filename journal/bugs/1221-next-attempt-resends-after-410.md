@@ -8,6 +8,8 @@
 
 **Fix.** A 410 is noted too. So is giving up a deed after its 202: its post will get 410, and the next attempt, at another home, cannot know when. That attempt pauses as `already-sent`.
 
+The fix first let a late 202 change a status that was cached as final, so a reloaded home saved other bytes. `SavedBytesTest` caught that.
+
 **What is left.** A service may give no 202 before its attempt has ended, and post later. The next attempt may then be on its way. Pausing after every keyed timeout would close that, and end unattended retries.
 
 **Test.** `ConsumerDeedsTest.norIsOneWhoseServiceIsToldByA410`. The simulation does not compare 410s across attempts.

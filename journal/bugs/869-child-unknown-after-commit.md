@@ -22,6 +22,8 @@ A home that lacks a pinned workflow asks the parent. If that has committed, the 
 | Hold the tuples or the calls back | One shard's outage would block other workflows' channels. |
 | Ask all shards before any 404 | Every 404 would need every shard, also where nobody has children. |
 
+The first version sent a request for each child, and its review of pins asked every parent in a backlog. Now each home gets one request, and a page of pins asks one parent about unstarted children.
+
 `fermata show` and the lists do not wait in this way.
 
 **Test.** `EarlyNewsOfAChildTest`, which holds back the children's starts. A first test only slowed the logs, and passed without the fix too. The simulation only checked that each child ran in the end.
