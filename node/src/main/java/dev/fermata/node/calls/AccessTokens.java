@@ -28,6 +28,9 @@ final class AccessTokens {
   /** The lifetime to assume when the token response has no {@code expires_in}. */
   private static final long DEFAULT_LIFE_SECONDS = 300;
 
+  /** A lent token's lifetime. Whole seconds would let it be used after the keeper's renewal. */
+  private static final String LENT_MILLIS = "fermata_lent_millis";
+
   private static final long MAX_LIFE_SECONDS = 86_400;
 
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
@@ -132,13 +135,14 @@ final class AccessTokens {
 
   /** Its lifetime makes the borrower ask again by the time that this node renews the token. */
   private synchronized ByteString responseWith(String lent) {
-    long seconds = 2 * (Math.max(nextFetchAt, clock.millis()) - clock.millis()) / 1_000;
+    long now = clock.millis();
+    long millis = 2 * (Math.max(nextFetchAt, now) - now);
     var fields =
         Map.<String, Json>of(
             "access_token",
             new Json.Text(lent),
-            "expires_in",
-            new Json.Decimal(BigDecimal.valueOf(seconds)));
+            LENT_MILLIS,
+            new Json.Decimal(BigDecimal.valueOf(millis)));
     return new Json.Fields(new TreeMap<>(fields)).canonical();
   }
 
@@ -238,7 +242,10 @@ final class AccessTokens {
       lastError = "%s answered %d (%s)".formatted(client, response.status(), code);
       return null;
     }
-    long lifeMillis = 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
+    long lifeMillis =
+        json.at(List.of(LENT_MILLIS)) instanceof Json.Decimal(var millis)
+            ? Math.clamp(millis.longValue(), 0, 1_000 * MAX_LIFE_SECONDS)
+            : 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
     token = text;
     nextFetchAt = askedAt + lifeMillis / 2;
     expiresAt = askedAt + lifeMillis * 9 / 10;
