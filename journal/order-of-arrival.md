@@ -14,6 +14,7 @@ It does so before the input is acknowledged, so the order agrees with real time.
 ## Wrong guesses
 
 - A new input woke the blocked matches, but left their cached pages. The simulation found a message that overtook a tuple so.
+- Two pages are not read at one time, so a later tuple was seen without the earlier one. The blocked matches now read once more.
 - Positions were also used while a rewound run lacked old calls. A message is older than the replaced price, so it came before its question, and paused the run.
 
 ## Limits

@@ -17,6 +17,7 @@ Each branch has a sum of the outputs that have led to it, through forks, joins a
 ## Wrong guesses
 
 - Waits for other branches were known only by their branch. A new `join` then counted as the old wait for a relayed reply.
+- An open wait counted as reached only after the same outputs of its own branch. An answer that a new message had overtaken then paused a harmless run.
 - Such waits were owed for ever. A listener that had once been in a fork was paused much later.
 
 ## Cost

@@ -30,6 +30,16 @@ final class Ambiguities {
     flow.sleep(Duration.ofMinutes(2));
   }
 
+  /** A new price changes its question, and then pauses it while its race is open. */
+  @Workflow
+  static String racesAfterAQuote(Flow flow, Text unused) {
+    var price = new Text("at " + flow.read(PRICES).cents());
+    flow.call(HOLD, price);
+    var bidders = flow.forkEach(List.of("ann", "bob"), (branch, it) -> branch.take(REPLIES.at(it)));
+    flow.call(MAIL, price);
+    return bidders.first(1).getFirst().text();
+  }
+
   /** Returns the question whose wait has got a reply. Its input is the key of their channel. */
   @Workflow
   static String asksMoreAtANewPrice(Flow flow, Text key) {

@@ -57,6 +57,20 @@ class OpenRewindBugsTest {
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
 
+  @Test
+  @KnownBug(number = 1365, failsWith = "the winner")
+  void aPauseDecidesNoRaceAfterAChangedQuestion() {
+    desk.answer(it -> it);
+    var run = start("racesAfterAQuote", "");
+    raiseThePrice();
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    cluster.put(REPLIES.at("bob"), new Text("bob"));
+    cluster.put(REPLIES.at("ann"), new Text("ann"));
+    run.waive();
+
+    assertThat(run.result(String.class)).as("the winner").isEqualTo("bob");
+  }
+
   private Run start(String type, String input) {
     mail.answer(it -> it);
     cluster.put(PRICES, new Price(cents));
