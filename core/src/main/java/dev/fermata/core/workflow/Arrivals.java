@@ -97,7 +97,11 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
       Branch first = null;
       Position earliest = null;
       for (var branch : interpreter.queues().onSpace()) {
-        if (!blocks(branch) || (branch.blockedOn != null && (onlyNew || !branch.hasPassedOver))) {
+        // One that has only peeked is blocked on nothing, and has a new tuple.
+        boolean isBlocked =
+            branch.blockedOn != null
+                && (!branch.hasPassedOver || (onlyNew && !branch.blockedOn.isEmpty()));
+        if (!blocks(branch) || isBlocked) {
           continue;
         }
         var cameAt = branch.tuplesCameAt == null ? look(branch, onlyNew) : branch.tuplesCameAt;
