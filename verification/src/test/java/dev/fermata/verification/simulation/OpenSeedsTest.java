@@ -1,0 +1,29 @@
+package dev.fermata.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.verification.known.KnownBug;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The seeds of {@link SimulationTest} that show open bugs. A change of timing gives them other stories. */
+class OpenSeedsTest {
+  static final Set<Long> SEEDS = Set.of(173L, 1696L);
+
+  @Test
+  @KnownBug(number = 1317, failsWith = "ONE_DEED")
+  void aRestoreSendsNoKeyedDeedThatTheOldClusterMadeUnderAnotherKey() {
+    assertPasses(173);
+  }
+
+  @Test
+  @KnownBug(number = 1318, failsWith = "must also hear from every other member")
+  void aGroupNamesTheLostNodeThatItWaitsFor() {
+    assertPasses(1696);
+  }
+
+  private static void assertPasses(long seed) {
+    var report = Simulation.run(seed);
+    assertThat(report.passed()).as("%s", report).isTrue();
+  }
+}
