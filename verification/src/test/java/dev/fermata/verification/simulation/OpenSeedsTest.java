@@ -6,7 +6,10 @@ import dev.fermata.verification.known.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The seeds of {@link SimulationTest} that show open bugs. A change of timing gives them other stories. */
+/**
+ * The seeds of {@link SimulationTest} that show open bugs. A change of timing gives them other
+ * stories.
+ */
 class OpenSeedsTest {
   static final Set<Long> SEEDS = Set.of(173L, 1696L);
 

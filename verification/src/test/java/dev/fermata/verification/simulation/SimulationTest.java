@@ -1,6 +1,4 @@
 package dev.fermata.verification.simulation;
-import java.util.Set;
-import dev.fermata.verification.known.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,9 +24,12 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsThroughEveryFaultAndOnEveryPath() {
-    var seedRunner = SeedRunner.run(1, SEEDS, CORES, 5 + OpenSeedsTest.SEEDS.size(), System.out::println);
+    var seedRunner =
+        SeedRunner.run(1, SEEDS, CORES, 5 + OpenSeedsTest.SEEDS.size(), System.out::println);
     System.out.println(seedRunner);
-    assertThat(seedRunner.failed()).filteredOn(it -> !OpenSeedsTest.SEEDS.contains(it.seed())).isEmpty();
+    assertThat(seedRunner.failed())
+        .filteredOn(it -> !OpenSeedsTest.SEEDS.contains(it.seed()))
+        .isEmpty();
     // One seed in a hundred has a prepare come late enough to be logged after its settlement.
     assertThat(seedRunner.missed())
         .filteredOn(it -> it != CoveragePoint.FAILING_ARCHIVE && it != CoveragePoint.PROMOTED)
