@@ -23,6 +23,9 @@ A home that lacks a pinned workflow asks the parent. If that has committed, the 
 | Ask all shards before any 404 | Every 404 would need every shard, also where nobody has children. |
 
 The first version sent a request for each child, and its review of pins asked every parent in a backlog. Now each home gets one request, and a page of pins asks one parent about unstarted children.
+That was not enough: `many_successors.py`, whose parents have 1,000 children, failed in all five runs with pins, and passed in three of three before them. Why they cost so much was not found.
+
+**Still open.** So only a commit with up to 64 children pins them. With that the script passed three runs of four, and failed one on a very crowded machine. A multiplying family of 64 was not tried. `alsoIfItHasManySiblings` shows what is left.
 
 `fermata show` and the lists do not wait in this way.
 

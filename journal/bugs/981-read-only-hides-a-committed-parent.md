@@ -12,4 +12,4 @@ It was never released.
 
 **Test.** `EarlyNewsOfAChildTest.aCommitHasAStatusWhileItsChildCannotStart`. The simulation's clients ask again after a 503.
 
-**Cost.** A list lacks the child meanwhile.
+**Cost.** A list lacks the child meanwhile. The children of a commit with over 64 are not pinned, and so are 404 meanwhile.

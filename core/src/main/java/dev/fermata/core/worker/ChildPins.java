@@ -18,6 +18,9 @@ import java.util.TreeMap;
  * from the commit's effects is then not told that there is no such workflow.
  */
 final class ChildPins {
+  /** Pinning more lets a family that multiplies crowd out other clients. */
+  static final int MAX_CHILDREN = 64;
+
   private final Router router;
   private final String parent;
   private final List<String> ids;

@@ -39,7 +39,8 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     worker.grants.withCurrentView(
         () -> {
           var children = returned.ending().getCommitActions().getWorkflowsList();
-          if (run.childPins == null || !run.childPins.covers(children)) {
+          if (children.size() <= ChildPins.MAX_CHILDREN
+              && (run.childPins == null || !run.childPins.covers(children))) {
             pin(children);
             return;
           }

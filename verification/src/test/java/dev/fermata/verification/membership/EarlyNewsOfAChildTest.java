@@ -12,6 +12,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ class EarlyNewsOfAChildTest {
   private final Fleet fleet = Fleet.founded(1, 3, 3, 3);
   private final ClientService clients = fleet.node("n1").lane(0).clientService();
   private final List<Outcome<Status>> children = new ArrayList<>();
+  private String type = "delegate";
 
   @ParameterizedTest
   @ValueSource(strings = {"a long poll", "a poll", "a repeated start", "a cancel"})
@@ -62,6 +64,13 @@ class EarlyNewsOfAChildTest {
     startParents();
 
     assertAllChildrenAreFound();
+  }
+
+  @Test
+  @KnownBug(number = 869, failsWith = "There is no workflow")
+  void alsoIfItHasManySiblings() {
+    type = "delegateToMany";
+    aServiceFindsTheChildThatAnAfterCommitCallNames();
   }
 
   @Test
@@ -116,7 +125,7 @@ class EarlyNewsOfAChildTest {
         (_, packet) ->
             packet.getRequest().getHome().hasChild() && fleet.scheduler.millis() < mendedAt;
     for (int i = 0; i < PARENTS; i++) {
-      clients.start("p" + i, "delegate", NOTHING, "", _ -> {});
+      clients.start("p" + i, type, NOTHING, "", _ -> {});
     }
   }
 

@@ -34,6 +34,14 @@ public final class Wiring {
   }
 
   @Workflow
+  public static String delegateToMany(Flow flow, Nothing nothing) {
+    for (int i = 0; i < 64; i++) {
+      flow.startAfterCommit(flow.id() + "-" + i, "wire", nothing);
+    }
+    return delegate(flow, nothing);
+  }
+
+  @Workflow
   public static Nothing hurry(Flow flow, Nothing nothing) {
     return callOrAbort(flow, WIRE.within(Duration.ofSeconds(2)));
   }
