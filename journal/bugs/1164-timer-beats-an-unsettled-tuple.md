@@ -9,3 +9,5 @@
 **A fix.** None has been tried. The absences of all blocked matches could be checked at the timer's position, before anything follows from it.
 
 **Test.** The simulation's check `REPLIES`: "though its reply came in time".
+
+It has no test: later changes gave its seed another story.

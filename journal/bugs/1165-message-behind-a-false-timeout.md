@@ -9,3 +9,5 @@
 **A fix.** None has been tried. A rewind could drop the lines behind a timeout that no check has confirmed, as it drops those behind an unsent call.
 
 **Test.** The simulation's check `REPLIES`: "a harmless rewind has paused it".
+
+It has no test: later changes gave its seed another story.

@@ -9,3 +9,5 @@
 **A fix.** None has been tried. A new reply drops the old lines anyway, so they could be dropped before the positions are compared.
 
 **Test.** The simulation's check `REPLIES`: "came as".
+
+`OpenSeedsTest.aNewMessagePassesNoOldTuple` shows it, and is expected to fail.

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
  * stories.
  */
 class OpenSeedsTest {
-  static final Set<Long> SEEDS = Set.of(173L, 376L, 797L, 1696L);
+  static final Set<Long> SEEDS = Set.of(173L, 797L, 1696L);
 
   @Test
   @KnownBug(number = 1317, failsWith = "ONE_DEED")
@@ -23,12 +23,6 @@ class OpenSeedsTest {
   @KnownBug(number = 1318, failsWith = "must also hear from every other member")
   void aGroupNamesTheLostNodeThatItWaitsFor() {
     assertPasses(1696);
-  }
-
-  @Test
-  @KnownBug(number = 1165, failsWith = "a harmless rewind has paused it")
-  void aHarmlessRewindPausesNoDialogue() {
-    assertPasses(376);
   }
 
   @Test
