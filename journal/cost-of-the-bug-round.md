@@ -17,3 +17,17 @@ The transcript, the lease, the new rules for calls and the other fixes up to 9bd
 The CPU is the same within these runs' spread. The latencies follow the host's waits, and say nothing about the code. The fixes were not timed one by one. By itself, the transcript adds about 7 KB to what the interpreter allocates.
 
 This purchase has no archive, no children and no once calls over HTTP/1.1, so it pays for none of the fixes that cost most. Each of those has its cost in its own page under [bugs/](bugs/).
+
+## The second pass
+
+The same command, for 16faa6fc against df653e6b. The host made the CPUs wait for at most a second in each run.
+
+| Each of three runs | 16faa6fc | df653e6b |
+| --- | --- | --- |
+| CPU a purchase, ms | 3.80; 3.48; 3.80 | 3.71; 3.78; 3.76 |
+| Allocated a purchase, KB | 464; 471; 468 | 500; 497; 497 |
+| Packets a purchase | 26.0; 27.3; 26.5 | 30.6; 30.1; 30.1 |
+| Submit to first call p50, ms | 5.3; 4.5; 5.3 | 6.1; 6.4; 6.4 |
+| Answer-to-ack p99, ms | 54; 13; 17 | 13; 16; 16 |
+
+The packets and the slower start fit the round trip that each start now makes to the counter. No fix was timed alone.
