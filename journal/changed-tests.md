@@ -915,3 +915,8 @@ The same model read these diffs, and wrote none of them.
 
 Stricter, or the same: `ReloadedServersTest`, `TrueOutcomesTest`, `BusyParticipantTest`, `EvictionTest`, `EvictionWalk`, `SecurityIT` and `BodyAggregatorTest`.
 The tests that replace those of the open bugs 862, 944, 947 and 1000 were not all read.
+
+### Marked as expected to fail, with no second reader
+
+These passed at 16faa6fc, or told other stories there: three seeds of `SimulationTest` (bugs 1166, 1317 and 1318), the successors of `ReproductionsIT` (96),
+the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late in `OldReleasesIT` (1319).

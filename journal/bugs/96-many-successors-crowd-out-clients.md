@@ -59,3 +59,9 @@ Cold code still overruns its CPU time, and moves to sandboxes: 4 and 22 workflow
 
 **Fixed.** `LaneSchedulerTest` shows that a backlog of children holds back no client, `RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` that it stays in the store,
 and `ReproductionsIT` runs `many_successors.py` on real nodes, with no mark. A program that starts successors for ever still fills the disk, as any that puts for ever does.
+
+## It is open again
+
+`ReproductionsIT` failed in two full runs of two: a put got no answer in 15 s, and one got 503. The script passed 5 of 5 short runs on two cores at e29861d1.
+Pinning children before their parent commits, the fix of bug 869, is one cause: its parent commit passed 2 of 2, and it failed 2 of 2. But the second full run already pinned no family this large.
+The counter's round trip for each commit with children, from bug 970, is the next suspect. The test may now fail for this, with its load and limits unchanged.

@@ -23,3 +23,6 @@ Two other ways lost on paper. Swapping the comparator fails for a view of a view
 ## Cost
 
 None in what is stored.
+
+**The fix was undone, so this is open again, with no test.** With it, a checkpoint whose restore throws was no longer reported as damaged, and `ThrowingTest` failed.
+The fix and its test are kept as [a patch](../experiments/range-view-in-a-cycle.patch).

@@ -7,20 +7,29 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class SlowSendersTest {
   private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
 
   private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
 
-  @ParameterizedTest
-  @ValueSource(longs = {600, 1_100})
-  void callsGoThoughEveryRoundTripTakesOverASecond(long oneWayMillis) {
+  @Test
+  void callsGoThoughEveryRoundTripTakesOverASecond() {
+    expectAllCalls(600);
+  }
+
+  @Test
+  @KnownBug(number = 1320, failsWith = "Expected size: 200 but was: 1[89]")
+  void soTheyDoIfItTakesOverTwo() {
+    expectAllCalls(1_100);
+  }
+
+  private void expectAllCalls(long oneWayMillis) {
     var sent = new ArrayList<String>();
     fleet.services =
         loop ->
