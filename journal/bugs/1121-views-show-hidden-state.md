@@ -20,4 +20,4 @@ Two rows of `ExactnessTest.aRestoredValueBehavesAsInJava`. The simulation's prog
 
 ## Cost
 
-Such an iterator copies its queue. The same probe showed that a comparator which counts its calls sees those of a save. That remains, and the manual says that saving calls comparators.
+Such an iterator copies its queue. The same probe showed that a comparator which counts its calls sees those of a save. That is [1550](1550-a-program-notices-a-save.md).

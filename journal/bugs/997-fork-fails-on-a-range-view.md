@@ -24,5 +24,7 @@ Two other ways lost on paper. Swapping the comparator fails for a view of a view
 
 None in what is stored.
 
-**The fix was undone, so this is open again, with no test.** With it, a checkpoint whose restore throws was no longer reported as damaged, and `ThrowingTest` failed.
-The fix and its test are kept as [a patch](../experiments/range-view-in-a-cycle.patch).
+## A wrong guess
+
+`ThrowingTest` failed with the fix. We took that to mean that the fix hid damaged checkpoints, and undid it. In truth that test had used this very bug to make a restore throw.
+Its program now has a bound that really cannot be compared, and its old one is a row of `CyclesTest`.

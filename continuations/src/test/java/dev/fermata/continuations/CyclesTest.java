@@ -37,6 +37,30 @@ class CyclesTest {
           return bidder;
         }
       }
+      static class Bid implements Comparable<Bid> {
+        Collection<Bid> better;
+        List<Object> views = new ArrayList<>();
+        String price;
+        public int compareTo(Bid other) { return price.compareTo(other.price); }
+        public String toString() { return price; }
+        static TreeSet<Bid> ranked() {
+          var bids = new TreeSet<Bid>();
+          for (var price : List.of("a", "b", "c")) {
+            var bid = new Bid();
+            bid.price = price;
+            bids.add(bid);
+            bid.better = Collections.unmodifiableSet(bids.headSet(bid));
+            bid.views.add(Optional.of(bids.tailSet(bids.first(), true).headSet(bid, true)));
+          }
+          return bids;
+        }
+      }
+      static class Offers {
+        Map<String, Integer> prices = new HashMap<>(Map.of("acme", 10, "bolt", 12));
+        TreeMap<String, String> days = new TreeMap<>(Comparator.comparing(name -> prices.getOrDefault(name, 0)));
+        SortedMap<String, String> cheap = days.headMap("bolt");
+        Offers() { days.putAll(Map.of("acme", "monday", "bolt", "friday")); }
+      }
       static class Pager {
         List<Object> page;
         static List<Object> within(int end) {
@@ -48,8 +72,9 @@ class CyclesTest {
       }
       static class Knot {
         boolean loose = true;
-        Queue<Integer> heap = new PriorityQueue<>((a, b) -> !loose && this.heap.size() < 3 ? b - a : a - b);
-        Knot() { heap.addAll(List.of(1, 2, 3)); loose = false; }
+        Set<Knot> all = new HashSet<>();
+        Knot() { all.add(this); loose = false; }
+        public int hashCode() { return loose ? 1 : all.size(); }
       }
       """;
 
@@ -60,6 +85,10 @@ class CyclesTest {
           """
           new Book("acme", "bolt", "cogs") | v.cheapest | [cogs, bolt, acme]
           new Auction().bid(1, 30); v.auction().bid(2, 10); v.auction().bid(3, 20) | v.auction().cheapest.poll().id() | 2
+          new Offers() | v.cheap | {acme=monday}
+          Bid.ranked() | v.pollFirst() + " " + v.last().better + v.last().views | a [b][Optional[[b, c]]]
+          Bid.ranked().last().better | v | [a, b]
+          Bid.ranked().last().better.iterator(); v.next() | v.next().better | [a]
           """)
   void aComparatorMayLookInACollectionOfTheSameCycle(String value, String look, String seen) {
     var waits = Source.load(MEMBERS, "var v = %s; host.take(); return %s;".formatted(value, look));

@@ -11,6 +11,13 @@ class TreesTest {
   private static final String MEMBERS =
       """
       record Slot(int from, int to) {}
+      static class Tally {
+        int comparisons;
+        Comparator<Integer> counting = (a, b) -> { comparisons++; return a - b; };
+        Set<Integer> set = new TreeSet<>(counting);
+        Map<Integer, Integer> map = new TreeMap<>(counting);
+        Queue<Integer> heap = new PriorityQueue<>(counting);
+      }
       static class Quote implements Comparable<Quote> {
         int price;
         Quote(int price) { this.price = price; }
@@ -40,6 +47,22 @@ class TreesTest {
         var dearer = v.last();
         dearer.price = 8;
         return v.remove(dearer) + " " + v.add(dearer) + v;
+        """,
+        """
+        var v = new Tally();
+        for (int i = 0; i < 20; i++) {
+          PAUSE;
+          v.set.add(i * 7 % 20);
+          v.map.put(i * 7 % 20, i);
+          v.heap.add(i * 7 % 20);
+        }
+        return v.heap.poll() + " " + v.heap + v.comparisons;
+        """,
+        """
+        var v = new PriorityQueue<>(List.of(new Quote(10), new Quote(12), new Quote(11)));
+        v.peek().price = 20;
+        PAUSE;
+        return v.poll() + " " + v.poll() + v;
         """
       })
   void itKeepsItsLayout(String body) {

@@ -10,8 +10,9 @@ import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ final class Builder implements Steps {
   /** The views of lists that may have been made before their lists were filled. */
   private final List<List<?>> listViews = new ArrayList<>();
 
+  private final Postponed postponed = new Postponed();
+
   /** Whether any object was referred to twice. Without that there can be no cycle. */
   private boolean maybeCyclic;
 
@@ -47,6 +50,7 @@ final class Builder implements Steps {
     if (stack.size() != 1) {
       throw new IllegalStateException("the steps left " + stack.size() + " roots");
     }
+    postponed.finish(this::made, this::fill, this::refillBroken);
     try {
       for (var view : listViews) {
         var _ = view.size();
@@ -55,7 +59,7 @@ final class Builder implements Steps {
       throw new Shape.Unfit(LIST_HOLDS_ITS_VIEW);
     }
     settleKeyedFills();
-    return stack.getFirst();
+    return Postponed.valueOf(stack.getFirst());
   }
 
   /**
@@ -76,6 +80,10 @@ final class Builder implements Steps {
       broken.forEach(KeyedFill::attempt);
       before = broken;
     }
+  }
+
+  private void refillBroken() {
+    keyedFills.stream().filter(fill -> !fill.isWhole()).forEach(KeyedFill::attempt);
   }
 
   @Override
@@ -108,17 +116,27 @@ final class Builder implements Steps {
   @Override
   public void create(Shape shape, int parts) {
     Parts head = pop(parts);
+    Object object = postponed.isAmong(head) ? null : made(shape, head);
+    push(object == null ? postponed.create(shape, head) : object);
+  }
+
+  /** Returns null for a range whose bounds cannot be compared yet. */
+  private @Nullable Object made(Shape shape, Parts head) {
     if (!maybeCyclic || !shape.name().equals(CollectionShapes.DERIVED.name())) {
-      push(shape.create().apply(head));
-      return;
+      return shape.create().apply(head);
     }
     try {
-      push(shape.create().apply(head));
-    } catch (IndexOutOfBoundsException _) {
-      throw new Shape.Unfit(LIST_HOLDS_ITS_VIEW);
-    }
-    if (stack.getLast() instanceof List<?> view) {
-      listViews.add(view);
+      Object derived = shape.create().apply(head);
+      if (derived instanceof List<?> view) {
+        listViews.add(view);
+      }
+      return derived;
+    } catch (RuntimeException e) {
+      Object source = head.get(1);
+      if (source instanceof SortedSet || source instanceof SortedMap) {
+        return null;
+      }
+      throw e instanceof IndexOutOfBoundsException ? new Shape.Unfit(LIST_HOLDS_ITS_VIEW) : e;
     }
   }
 
@@ -126,6 +144,12 @@ final class Builder implements Steps {
   public void fill(Shape shape, int parts) {
     Parts body = pop(parts);
     Object object = requireNonNull(stack.getLast());
+    if (!postponed.takesFill(shape, object, body)) {
+      fill(shape, object, body);
+    }
+  }
+
+  private void fill(Shape shape, Object object, Parts body) {
     if (!maybeCyclic || !hashesOrCompares(shape, object)) {
       shape.fill().accept(object, body);
       return;
@@ -145,7 +169,7 @@ final class Builder implements Steps {
       return TreeShapes.ALL.stream().noneMatch(it -> it.name().equals(shape.name()));
     }
     return Shapes.isJdk(object.getClass())
-        ? object instanceof Set || object instanceof Map || object instanceof PriorityQueue
+        ? object instanceof Set || object instanceof Map
         : object instanceof FrozenSet || object instanceof FrozenMap;
   }
 

@@ -57,11 +57,7 @@ final class CollectionShapes {
     collection(LinkedHashSet.class, _ -> Parts.NONE, _ -> new LinkedHashSet<>());
     collection(
         TreeSet.class, s -> Parts.of(s.comparator()), p -> new TreeSet<>(p.<Comparator>get(0)));
-    // Adding a heap's elements in their own order moves none of them, so ties stay as they were.
-    collection(
-        PriorityQueue.class,
-        queue -> Parts.of(queue.comparator()),
-        p -> new PriorityQueue<>(p.<Comparator>get(0)));
+    BY_TYPE.put(PriorityQueue.class, HeapShape.OF_QUEUE);
     map(LinkedHashMap.class, _ -> Parts.NONE, _ -> new LinkedHashMap<>());
     map(TreeMap.class, map -> Parts.of(map.comparator()), p -> new TreeMap<>(p.<Comparator>get(0)));
 
@@ -217,19 +213,18 @@ final class CollectionShapes {
     if (collection instanceof Set<?> set) {
       Arrays.stream(elements).forEach(element -> requireFound(set.contains(element)));
     }
-    if (collection instanceof PriorityQueue queue) {
-      var again = new PriorityQueue<>(queue.comparator());
-      Collections.addAll(again, elements);
-      requireFound(Arrays.equals(again.toArray(), elements, (a, b) -> a == b ? 0 : 1));
-    }
     return new Parts(elements);
   }
 
   private static Parts mappings(Map<?, ?> map) {
+    map.keySet().forEach(key -> requireFound(map.containsKey(key)));
+    return keysAndValues(map);
+  }
+
+  static Parts keysAndValues(Map<?, ?> map) {
     Object[] parts = new Object[map.size() * 2];
     int next = 0;
     for (var entry : map.entrySet()) {
-      requireFound(map.containsKey(entry.getKey()));
       parts[next++] = entry.getKey();
       parts[next++] = entry.getValue();
     }

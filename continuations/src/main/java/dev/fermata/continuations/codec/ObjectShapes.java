@@ -7,6 +7,7 @@ import static dev.fermata.continuations.codec.Shape.Kind.VALUE;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Ordered;
 import dev.fermata.continuations.runtime.Location;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -76,6 +77,11 @@ final class ObjectShapes {
         _ -> type.cast(reflect(blank::newInstance)),
         object -> read(fields, object),
         (object, parts) -> write(fields, object, parts));
+  }
+
+  /** Whether it is a program's object whose body is its fields, so that it can be filled twice. */
+  static boolean isOnlyFields(Object object) {
+    return Ordered.isProgramMade(object) && !(object instanceof Throwable);
   }
 
   /** Guava's map entries extend the JDK's, whose key and value only its constructor can set. */

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings({"unchecked", "rawtypes", "NonApiType"}) // Keys are of any type here.
 final class TreeShapes {
-  private static final Shape OF_MAP = laidOut(TreeMap.class, map -> map, TreeShapes::fillMap);
+  private static final Shape OF_MAP =
+      laidOut(TreeMap.class, map -> map, CollectionShapes::keysAndValues, TreeShapes::fillMap);
   private static final Shape OF_SET =
-      laidOut(TreeSet.class, TreeShapes::mapOf, TreeShapes::fillSet);
+      laidOut(
+          TreeSet.class, TreeShapes::mapOf, set -> new Parts(set.toArray()), TreeShapes::fillSet);
 
   static final List<Shape> ALL = List.of(OF_MAP, OF_SET);
 
@@ -42,13 +44,16 @@ final class TreeShapes {
     return !keys.isEmpty() && (keys.comparator() != null || !Leaves.isScalar(keys.first()));
   }
 
-  /** The type's plain shape, with the layout as the last part of its body. */
+  /** The type's plain shape, with the layout as the last part of its body. It compares no keys. */
   private static <T> Shape laidOut(
-      Class<T> type, Function<T, TreeMap> treeOf, BiConsumer<T, Parts> fill) {
+      Class<T> type,
+      Function<T, TreeMap> treeOf,
+      Function<T, Parts> contentsOf,
+      BiConsumer<T, Parts> fill) {
     Shape plain = requireNonNull(CollectionShapes.BY_TYPE.get(type));
     Function<T, Parts> body =
         value -> {
-          Parts contents = plain.body().apply(value);
+          Parts contents = contentsOf.apply(value);
           @Nullable Object[] parts = Arrays.copyOf(contents.values(), contents.size() + 1);
           parts[contents.size()] = TreeLayout.of(treeOf.apply(value));
           return new Parts(parts);

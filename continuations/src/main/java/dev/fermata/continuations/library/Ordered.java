@@ -193,7 +193,7 @@ public final class Ordered {
   }
 
   /** Whether the object is of a program's class. Such an object can be saved without a stand-in. */
-  static boolean isProgramMade(Object object) {
+  public static boolean isProgramMade(Object object) {
     return isProgramClass(object.getClass());
   }
 

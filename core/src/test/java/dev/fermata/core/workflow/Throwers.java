@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import static dev.fermata.core.workflow.SharedTypes.A;
 import static dev.fermata.core.workflow.SharedTypes.ECHO;
+import static java.util.Objects.requireNonNull;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
@@ -67,11 +68,11 @@ final class Throwers {
     }
   }
 
-  /** Its view is rebuilt, and so calls the comparator, before its prices are back. */
+  /** Only a restore compares the bound of its view, which throws once that has no price. */
   static final class Book {
     final Map<String, Integer> prices = new HashMap<>(Map.of("acme", 10, "bolt", 12));
     final TreeMap<String, String> offers =
-        new TreeMap<>(Comparator.comparing(name -> prices.getOrDefault(name, 0)));
+        new TreeMap<>(Comparator.comparing(name -> requireNonNull(prices.get(name))));
     final SortedMap<String, String> cheap = offers.headMap("bolt");
   }
 
@@ -162,8 +163,11 @@ final class Throwers {
   @Workflow
   static int inARestore(Flow flow, None none) {
     var book = new Book();
-    book.offers.putAll(Map.of("acme", "monday", "bolt", "friday"));
+    book.offers.put("acme", "monday");
+    book.prices.remove("bolt");
     waitUntilACheckpoint(flow);
-    return flow.call(ECHO, flow.take(A)).n() + book.cheap.size();
+    int echoed = flow.call(ECHO, flow.take(A)).n();
+    book.prices.put("bolt", 12);
+    return echoed + book.cheap.size();
   }
 }
