@@ -916,6 +916,12 @@ The same model read these diffs, and wrote none of them.
 Stricter, or the same: `ReloadedServersTest`, `TrueOutcomesTest`, `BusyParticipantTest`, `EvictionTest`, `EvictionWalk`, `SecurityIT` and `BodyAggregatorTest`.
 The tests that replace those of the open bugs 862, 944, 947 and 1000 were not all read.
 
+### Open calls after a restore
+
+| Was | Is | Why |
+| --- | --- | --- |
+| Two cases of `RestoredDeedsTest` demanded that a keyed deed and a vote are sent again unasked | That nothing is sent before the resume, and the same keys and results after it | The old demands were bugs 1317 and 1363 |
+
 ### Marked as expected to fail, with no second reader
 
 These passed at 16faa6fc, or told other stories there: three seeds of `SimulationTest` (bugs 1166, 1317 and 1318), the successors of `ReproductionsIT` (96),

@@ -12,7 +12,9 @@ public final class Prepares {
   /** For a vote whose operation has no timeout. */
   public static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final int UNAUTHORIZED = 401;
   private static final int CONFLICT = 409;
+  private static final int GONE = 410;
 
   private Prepares() {}
 
@@ -21,6 +23,16 @@ public final class Prepares {
         .setGroup(prepare.getService() + " " + prepare.getOperation())
         .setAtCommit(prepare.getPrepares().getAtCommit())
         .build();
+  }
+
+  /** Whether the service refuses the prepare, or has released it. A 401 is about the sender. */
+  public static boolean rulesOutAConfirm(int status) {
+    return status / 100 == 4 && !Retries.isTransient(status) && status != UNAUTHORIZED;
+  }
+
+  /** A 410 is no veto, since the cluster before a restore may have released the key. */
+  public static boolean isVeto(int status) {
+    return rulesOutAConfirm(status) && status != GONE;
   }
 
   /** Whether the service says that this step only has to wait for others, which is no failure. */

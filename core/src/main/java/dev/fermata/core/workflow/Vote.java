@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.service.Retries;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Vote {
   private static final String VETOED = "vetoed";
   private static final String NO_VOTE = "no-vote";
-
-  /** The nodes' credentials are wrong, or the cluster before a restore has released the key. */
-  private static final List<Integer> NEITHER_YES_NOR_NO = List.of(401, 410);
 
   private final KnownCalls calls;
   private final Names names;
@@ -83,7 +80,7 @@ final class Vote {
             ? "%s did not answer in time.".formatted(name)
             : "%s answered with status %d: %s"
                 .formatted(name, status, Descriptions.clip(answer.getBody()));
-    return status / 100 == 4 && !Retries.isTransient(status) && !NEITHER_YES_NOR_NO.contains(status)
+    return Prepares.isVeto(status)
         ? new Stop(VETOED, detail).pause()
         : new Stop(NO_VOTE, detail + "\nNothing is committed or held. Resume it to ask again.")
             .pause(true);

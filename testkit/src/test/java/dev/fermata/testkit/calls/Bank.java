@@ -91,13 +91,15 @@ final class Bank {
 
   void put(String id, String channel, String tuple, int copies) {
     var put = "{'put': [{'channel': '%s', 'key': '', 'tuple': %s, 'count': %d}]}";
-    var body = json(put.formatted(channel, tuple, copies));
-    cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
+    transact(id, put.formatted(channel, tuple, copies));
   }
 
   void take(String id, String channel) {
-    var body = json("{'take': [{'channel': '%s', 'key': '', 'match': {}}]}".formatted(channel));
-    cluster.<Status>done(then -> cluster.lane().clientService().transact(id, body, then));
+    transact(id, "{'take': [{'channel': '%s', 'key': '', 'match': {}}]}".formatted(channel));
+  }
+
+  void transact(String id, String body) {
+    cluster.<Status>done(then -> cluster.lane().clientService().transact(id, json(body), then));
   }
 
   void resume(String id) {

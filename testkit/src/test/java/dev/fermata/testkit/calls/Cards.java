@@ -119,6 +119,12 @@ final class Cards {
   }
 
   @Workflow
+  public static void debitLater(Flow flow, Order order) {
+    flow.sleep(Duration.ofSeconds(30));
+    debit(flow, order);
+  }
+
+  @Workflow
   public static void debitAndPost(Flow flow, Order order) {
     flow.atCommit(HOLD, order);
     flow.atCommit(POST, new Charge(1));

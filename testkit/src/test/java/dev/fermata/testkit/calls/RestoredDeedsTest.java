@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Status;
@@ -17,6 +19,7 @@ import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,7 +134,7 @@ class RestoredDeedsTest {
   }
 
   @Test
-  void aDeedThatHadLeftIsLostOrRepeatedUnderItsKey() {
+  void aDeedThatHadLeftIsLostOrRepeatedUnderItsKeyOnceResumed() {
     bank.cluster.latencyMillis = 600_000;
     bank.start("keyed", "pay", "o1", "keyed");
     bank.cluster.pass(ofSeconds(1));
@@ -141,8 +144,142 @@ class RestoredDeedsTest {
     bank = bank.restoredAfter(ofMinutes(1), false);
 
     assertThat(bank.cluster.result("once")).isEqualTo("LOST 0 maybe");
+    assertThat(pausedAsRestored()).containsExactly("keyed");
+    assertThat(bank.keys()).as("the key may have been refused, and another used").isEmpty();
+
+    bank.resume("keyed");
     assertThat(bank.cluster.result("keyed")).isEqualTo("paid");
     assertThat(bank.keys()).containsExactly(key);
+  }
+
+  @Test
+  void suchADeedDoesNotTimeOutInThePauseButItsKeyAges() {
+    bank.cluster.latencyMillis = 600_000;
+    bank.start("w", "pay", "o1", "hurried");
+    bank.cluster.pass(ofSeconds(1));
+    restoreAfter(ofMinutes(1));
+    bank = bank.restoredAfter(ofDays(2), true);
+    bank.cluster.pass(ofMinutes(2));
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(bank.cluster.status("w").getPaused().getReason()).isEqualTo("key-expired");
+    assertThat(bank.keys()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"debit, 503", "debit, 401", "debit, -1", "hold, 503", "hold, 401"})
+  void aPrepareThatMayBeConfirmedKeepsItsKeyUntilItsServiceSaysYesOrNo(String type, int fault) {
+    var key = restoreWithAPrepareOut(type);
+    bank.respond(fault);
+    for (int i = 0; i < 2; i++) {
+      bank.resume("w");
+      bank.cluster.pass(ofMinutes(3));
+      assertThat(bank.keys()).containsOnly(key);
+      assertThat(pausedAsRestored()).containsExactly("w");
+    }
+
+    bank.respond(200);
+    bank.resume("w");
+    bank.cluster.pass(ofMinutes(2));
+    assertThat(operations()).containsExactly("authorize", "capture");
+    assertThat(bank.keys().stream().distinct()).hasSize(2);
+  }
+
+  @Test
+  void soDoesOneThatIsFirstMadeAfterTheResume() {
+    bank.start("w", "debitLater", "o1", "");
+    var old = bank;
+    restoreAfter(ofSeconds(1));
+    old.cluster.pass(ofMinutes(1));
+    bank.cluster.pass(ofMinutes(1));
+    bank.respond(503);
+    bank.resume("w");
+    bank.cluster.pass(ofMinutes(1));
+
+    assertThat(bank.keys()).containsOnly(old.keys().getFirst());
+    assertThat(pausedAsRestored()).containsExactly("w");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {402, 410})
+  void oneThatItsServiceRefusesIsReleased(int refusal) {
+    restoreWithAPrepareOut("debit");
+    bank.respond(refusal, 200);
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(operations()).containsExactly("authorize", "void");
+  }
+
+  @Test
+  void oneThatSaysYesOutlastsThePauseForAnotherVote() {
+    var key = restoreWithAPrepareOut("debitAndPost");
+    var ledger = Map.of("ledger", "http://ledger");
+    bank.cluster.<Admin.Deployed>done(
+        then -> bank.cluster.lane().admin().deploy(Bank.JAR, ledger, then));
+    bank.respond(200, 401, 200);
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.paused().getPaused().getDetail()).contains("ledger/post");
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(bank.keys()).startsWith(key);
+    assertThat(operations()).contains("capture").doesNotContain("void");
+  }
+
+  @Test
+  void oneThatWasAcceptedIsNotReleasedByItsTimeout() {
+    bank.respond(202);
+    bank.start("w", "hurry", "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+    restoreAfter(ofSeconds(1));
+    bank.cluster.pass(ofMinutes(1));
+    assertThat(operations()).isEmpty();
+
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(operations()).containsExactly("authorize", "capture");
+  }
+
+  @Test
+  void aRewindAfterTheResumePausesBeforeItReleasesOne() {
+    var price = "{'channel': 'price', 'key': 'cello'";
+    bank.transact("cheap", "{'put': [%s, 'tuple': {'cents': 100}}]}".formatted(price));
+    var hold = new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"id\":\"h\"}"));
+    bank.cluster.service = _ -> hold;
+    var input = ByteString.copyFromUtf8("{\"cents\":900}");
+    bank.cluster.<Status>done(
+        then -> bank.cluster.lane().clientService().start("w", "buy", input, "", then));
+    bank.cluster.pass(ofSeconds(1));
+    restoreAfter(ofSeconds(1));
+    bank.cluster.pass(ofMinutes(61));
+    assertThat(bank.paused().getPaused().getDetail()).contains("its next deed");
+    bank.transact(
+        "dear", "{'take': [%s}], 'put': [%s, 'tuple': {'cents': 200}}]}".formatted(price, price));
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(operations()).isEmpty();
+    assertThat(bank.paused().getPaused().getDetail()).contains("confirmed bank/authorize");
+
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(operations()).contains("authorize", "void");
+  }
+
+  /** Returns its key. */
+  private String restoreWithAPrepareOut(String type) {
+    bank.cluster.latencyMillis = 600_000;
+    bank.start("w", type, "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+    var key = bank.keys().getFirst();
+    restoreAfter(ofSeconds(1));
+    return key;
+  }
+
+  private List<String> operations() {
+    return bank.cluster.arrivals.stream().map(it -> it.post().operation()).distinct().toList();
   }
 
   @ParameterizedTest
@@ -429,7 +566,7 @@ class RestoredDeedsTest {
     bank.cluster.pass(ofSeconds(1));
     restoreAfter(ofSeconds(1));
     assertThat(pausedAsRestored()).containsExactly("w");
-    assertThat(bank.cluster.arrivals).as("the vote, sent again").hasSize(1);
+    assertThat(bank.cluster.arrivals).isEmpty();
 
     bank.resume("w");
     bank.cluster.pass(ofSeconds(5));

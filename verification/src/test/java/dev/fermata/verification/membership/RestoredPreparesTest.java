@@ -33,7 +33,6 @@ class RestoredPreparesTest {
   }
 
   @Test
-  @KnownBug(number = 1363, failsWith = "the release of a vote that may be confirmed")
   void aVoteThatGetsNoAnswerIsNotReleasedUnasked() {
     outside.unanswered = "debit";
     old.submit("w", "debit", 0, _ -> {});

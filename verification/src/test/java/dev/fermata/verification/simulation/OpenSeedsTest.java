@@ -11,13 +11,7 @@ import org.junit.jupiter.api.Test;
  * stories.
  */
 class OpenSeedsTest {
-  static final Set<Long> SEEDS = Set.of(173L, 797L, 1696L);
-
-  @Test
-  @KnownBug(number = 1317, failsWith = "ONE_DEED")
-  void aRestoreSendsNoKeyedDeedThatTheOldClusterMadeUnderAnotherKey() {
-    assertPasses(173);
-  }
+  static final Set<Long> SEEDS = Set.of(797L, 1696L);
 
   @Test
   @KnownBug(number = 1318, failsWith = "must also hear from every other member")

@@ -356,11 +356,12 @@ public final class Home {
     boolean wasPaused = workflow.isPaused();
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
+    restores().markPrepares(workflow);
     var response = change.apply(workflow);
     workflow.pauseIfWithheld(time);
     noteWait(workflow, waitedFor, revision);
     if (!wasPaused && workflow.isPaused()) {
-      workflow.calls().releaseVotes(Withholding.mayBeConfirmed(workflow, restores()), time);
+      workflow.calls().releaseVotes(time);
       listener.paused(workflow);
     } else if (wasPaused && !workflow.isPaused() && !workflow.hasEnded()) {
       listener.resumed(workflow);

@@ -185,6 +185,7 @@ public final class CallTable {
     return entry != null
         && entry.isOpen()
         && answers.hasRoomFor(answer)
+        && !Withholding.leavesInDoubt(entry.delivery, answer)
         && (entry.delivery == null || entry.delivery.qualify(answer).equals(answer));
   }
 
@@ -404,8 +405,13 @@ public final class CallTable {
     return Receipt.RECORDED;
   }
 
-  /** Gives an open call its answer. */
+  /** Gives an open call its answer, unless an operator must see that first. */
   void close(CallEntry entry, Answer answer, long time) {
+    if (Withholding.leavesInDoubt(entry.delivery, answer)) {
+      entry.delivery().withhold(time);
+      changed(entry);
+      return;
+    }
     invariant(open.remove(entry), "%s: a call is answered twice", workflow);
     answers.put(entry, answer);
     if (entry.delivery != null) {
@@ -444,10 +450,10 @@ public final class CallTable {
   }
 
   /** Releases what was prepared for a commit, so that nothing stays locked during a pause. */
-  public void releaseVotes(List<Intent> kept, long time) {
+  public void releaseVotes(long time) {
     Stream.concat(open.stream(), answers.all().stream())
         .filter(entry -> entry.prepare != null && entry.prepare.getAtCommit())
-        .filter(entry -> kept.stream().noneMatch(it -> it.getCall().equals(entry.call)))
+        .filter(entry -> entry.delivery == null || !entry.delivery.mayBeConfirmed())
         .toList()
         .forEach(entry -> cancel(entry.call, time));
   }

@@ -223,7 +223,7 @@ final class Delivery extends KeptIntent {
 
   /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
   void send(Grant grant) {
-    past = Withholding.withOtherCluster(intent, past, grant.mark());
+    past = Withholding.withOtherCluster(intent, past, grant);
     if (Withholding.isNeeded(intent, past, grant)) {
       withhold(grant.time());
       return;
@@ -242,7 +242,7 @@ final class Delivery extends KeptIntent {
     queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 
-  private void withhold(long time) {
+  void withhold(long time) {
     leaveQueue();
     past = past.withError(Withholding.describe(intent, past)).outlastingRefusal(false);
     enter(Stage.FAILED, time);
@@ -251,15 +251,32 @@ final class Delivery extends KeptIntent {
     }
   }
 
-  /** Null unless it is a deed that a branch waits for, and that is withheld. */
+  /** Null unless a branch waits for it, and it is withheld. */
   Withholding.@Nullable Cause withheldFor() {
     return stage != Stage.FAILED || detached ? null : Withholding.causeOf(intent, past);
   }
 
-  /** An operator wants this FAILED call sent. Its key's lifetime begins anew. */
+  /** An operator wants this FAILED call sent. One who was told only of a restore renews no key. */
   void resend(long time) {
-    past = past.renewed();
+    past = isFromBackup() ? past.fromBackup(isPrepare()) : past.renewed();
     waitUntil(time);
+  }
+
+  /** Whether it is a prepare with no ending here, which another cluster may have confirmed. */
+  boolean mayBeConfirmed() {
+    return isPrepare() && isFromBackup();
+  }
+
+  boolean isFromBackup() {
+    return past.state().getFromBackup();
+  }
+
+  boolean isReleaseAgreed() {
+    return past.state().hasFromBackup() && !isFromBackup();
+  }
+
+  void setMayBeConfirmed(boolean may) {
+    past = past.fromBackup(may);
   }
 
   /** Whether this FAILED call's error has told the operator that it may be a repeat. */
@@ -332,15 +349,8 @@ final class Delivery extends KeptIntent {
     waitUntil(time);
   }
 
-  /**
-   * The answer as its program gets it: a refusal says if an earlier attempt may have had effect.
-   */
   Answer qualify(Answer answer) {
-    boolean inDoubt =
-        past.isInDoubt() || Retries.mayMeanAnothersAttempt(intent, answer.getStatus());
-    return inDoubt && answer.getKind() == Answer.Kind.FAILED
-        ? answer.toBuilder().setAfterUnknownOutcome(true).build()
-        : answer;
+    return past.qualify(answer, intent);
   }
 
   void waitUntil(long time) {
@@ -389,7 +399,8 @@ final class Delivery extends KeptIntent {
     }
     past = failed;
     enter(Stage.WAITING, time + wait);
-    var retry = new CallQueue.Retry(waitingSection(), due, workflow, queued(), past.failures());
+    var retry =
+        new CallQueue.Retry(past.waitingSection(intent), due, workflow, queued(), past.failures());
     queue.listener.willRetry(intent.getService(), retry);
     boolean responded = report.getKind() == Answer.Kind.FAILED;
     boolean unavailable = !responded || Retries.isTransient(report.getStatus());
@@ -407,7 +418,7 @@ final class Delivery extends KeptIntent {
       past = past.withError("its sender was lost");
       return Answers.of(call, Answer.Kind.LOST);
     }
-    past = past.withUnknownOutcome();
+    past = Withholding.withOtherCluster(intent, past.withUnknownOutcome(), grant);
     if (Withholding.isNeeded(intent, past, grant)) {
       withhold(grant.time());
     } else {
@@ -573,7 +584,7 @@ final class Delivery extends KeptIntent {
       return null;
     }
     return switch (stage) {
-      case WAITING -> waitingSection();
+      case WAITING -> past.waitingSection(intent);
       case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
       case FAILED -> detached ? Section.DETACHED_FAILED : null;
       case CLOSED -> isVote() && past.state().getVoted() ? Section.VOTED : null;
@@ -583,16 +594,5 @@ final class Delivery extends KeptIntent {
 
   private Section refusedSection() {
     return intent.getWaitsApart() ? Section.ENDING_REFUSED : Section.DETACHED_REFUSED;
-  }
-
-  private Section waitingSection() {
-    if (intent.getWaitsApart()) {
-      return past.failures() == 0 ? Section.ENDING_NEW : Section.ENDING_RETRY;
-    } else if (detached) {
-      return past.failures() == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
-    }
-    return past.failures() == 0
-        ? Section.HELD
-        : past.state().getEarlyRetry() ? Section.EARLY_RETRY : Section.RETRY;
   }
 }

@@ -35,6 +35,9 @@ final class Filing {
   /** The latest of the {@link Restores} that has been applied to it. */
   long knownRestore;
 
+  /** What that was at its start. */
+  long firstKnownRestore;
+
   /**
    * The shard time at which the workflow last became finished. It is set only if there are detached
    * calls, which can make that happen more than once.
@@ -45,11 +48,16 @@ final class Filing {
     storedAgenda = record.hasAgenda() ? record.getAgenda() : null;
     unindexed = record.getUnindexed();
     knownRestore = record.getKnownRestore();
+    firstKnownRestore =
+        record.hasFirstKnownRestore() ? record.getFirstKnownRestore() : knownRestore;
     deliveredAt = record.getDeliveredAt();
   }
 
   void writeTo(WorkflowRecord.Builder record) {
     record.setUnindexed(unindexed).setKnownRestore(knownRestore).setDeliveredAt(deliveredAt);
+    if (firstKnownRestore != knownRestore) {
+      record.setFirstKnownRestore(firstKnownRestore);
+    }
     if (storedAgenda != null) {
       record.setAgenda(storedAgenda);
     }

@@ -2,13 +2,16 @@ package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.service.Prepares;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +56,50 @@ final class Participants {
     }
   }
 
-  /** The prepares that have no ending yet: those with a yes, and those with no answer. */
-  List<Intent> standing() {
-    return unended.stream().map(it -> it.delivery().intent()).toList();
+  /**
+   * Notes that the cluster behind this mark may have confirmed those that have no ending yet.
+   *
+   * @param isNew whether the restore is later than any agreement to a release
+   */
+  void doubt(Restores.Mark mark, boolean isNew) {
+    for (var entry : unended) {
+      var prepare = entry.delivery();
+      if (!prepare.mayBeConfirmed()
+          && (isNew || !prepare.isReleaseAgreed())
+          && mark.covers(prepare.intent)
+          && Prepares.leavesATrace(prepare.intent)) {
+        prepare.setMayBeConfirmed(true);
+        table.changed(entry);
+      }
+    }
+  }
+
+  /** An operator has agreed to the release of these. */
+  void endDoubt(Set<ByteString> calls) {
+    for (var entry : unended) {
+      if (calls.contains(entry.call)) {
+        entry.delivery().setMayBeConfirmed(false);
+        table.changed(entry);
+      }
+    }
+  }
+
+  /** Those that may be confirmed, and that this append gives up or ends without. */
+  List<Intent> inDoubtAndReleasedBy(Append append) {
+    var released = new ArrayList<Intent>(0);
+    for (var entry : unended) {
+      if (entry.delivery().mayBeConfirmed() && releases(append, entry.call)) {
+        released.add(entry.delivery().intent);
+      }
+    }
+    return released;
+  }
+
+  private static boolean releases(Append append, ByteString call) {
+    var confirms = append.getEnding().getCommitActions().getConfirmsList();
+    return append.hasEnding()
+        ? confirms.stream().noneMatch(it -> it.getCall().equals(call))
+        : append.getProgress().getCancelsList().contains(call);
   }
 
   /** The service for whose vote the workflow waits in line, or null. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.home.state;
 
 import dev.fermata.api.Retry;
+import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.Intent;
@@ -49,6 +50,18 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return failures() + 1 - (Prepares.isBusy(intent, report) ? 0 : state.getLastBusyAttempt());
   }
 
+  /** Where the call waits for its next attempt. */
+  Section waitingSection(Intent intent) {
+    if (intent.getWaitsApart()) {
+      return failures() == 0 ? Section.ENDING_NEW : Section.ENDING_RETRY;
+    } else if (intent.getDetached()) {
+      return failures() == 0 ? Section.DETACHED_NEW : Section.DETACHED_RETRY;
+    }
+    return failures() == 0
+        ? Section.HELD
+        : state.getEarlyRetry() ? Section.EARLY_RETRY : Section.RETRY;
+  }
+
   PastSends voted() {
     return with(state.toBuilder().setVoted(true));
   }
@@ -74,6 +87,16 @@ record PastSends(DeliveryState state, long firstWallMillis) {
     return state.getMadeBefore() || (mayHaveArrived() && firstWallMillis != 0);
   }
 
+  /**
+   * The answer as its program gets it: a refusal says if an earlier attempt may have had effect.
+   */
+  Answer qualify(Answer answer, Intent intent) {
+    boolean inDoubt = isInDoubt() || Retries.mayMeanAnothersAttempt(intent, answer.getStatus());
+    return inDoubt && answer.getKind() == Answer.Kind.FAILED
+        ? answer.toBuilder().setAfterUnknownOutcome(true).build()
+        : answer;
+  }
+
   PastSends sentBy(Grant grant, Intent intent) {
     var sent = sentAt(grant.wallMillis(), intent);
     boolean ages = intent.getKind() == Intent.Kind.KEYED && !intent.getQuestion();
@@ -92,6 +115,10 @@ record PastSends(DeliveryState state, long firstWallMillis) {
 
   PastSends madeBefore(boolean withdrawn) {
     return with(state.toBuilder().setMadeBefore(true).setWithdrawnBefore(withdrawn));
+  }
+
+  PastSends fromBackup(boolean isFromBackup) {
+    return with(state.toBuilder().setFromBackup(isFromBackup));
   }
 
   PastSends outOfTurn(boolean isOutOfTurn) {

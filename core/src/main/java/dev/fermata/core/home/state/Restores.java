@@ -28,9 +28,10 @@ public final class Restores {
    * @param services those at which it may have made deeds unseen
    * @param unsentAtWallMillis it had sent no call that follows the workflow's end by then. It is 0
    *     after a restore by an earlier release, whose log has sent those calls regardless
+   * @param holdsOpenCalls false after such a restore too, whose log has sent and released those
    */
-  public record Mark(Predicate<String> services, long unsentAtWallMillis) {
-    static final Mark NONE = new Mark(_ -> false, 0);
+  public record Mark(Predicate<String> services, long unsentAtWallMillis, boolean holdsOpenCalls) {
+    static final Mark NONE = new Mark(_ -> false, 0, false);
 
     boolean covers(Intent deed) {
       return services.test(deed.getService());
@@ -84,14 +85,26 @@ public final class Restores {
   }
 
   public Mark markOf(WorkflowState workflow) {
-    if (!marks(workflow)) {
-      return Mark.NONE;
-    }
-    boolean anyService =
-        since.getWaivedCount() == 0 || workflow.filing.knownRestore < since.getLastRestore();
+    return marks(workflow) ? markSince(workflow.filing.knownRestore, workflow) : Mark.NONE;
+  }
+
+  private Mark markSince(long known, WorkflowState workflow) {
+    boolean anyService = since.getWaivedCount() == 0 || known < since.getLastRestore();
     return new Mark(
         anyService ? _ -> true : since.getWaivedList()::contains,
-        knowsClusters() ? workflow.promisedWallMillis() : 0);
+        knowsClusters() ? workflow.promisedWallMillis() : 0,
+        knowsClusters());
+  }
+
+  /**
+   * Passes a workflow's mark on to its prepares, even after the resume, since the other cluster may
+   * have used their keys too.
+   */
+  public void markPrepares(WorkflowState workflow) {
+    long known = workflow.filing.firstKnownRestore;
+    if (known < latest && knowsClusters()) {
+      workflow.calls().participants.doubt(markSince(known, workflow), marks(workflow));
+    }
   }
 
   /** Takes the mark from a workflow that is being resumed, if it is paused because of it. */

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.workflow.SeriesKeys;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,23 +14,26 @@ import org.jspecify.annotations.Nullable;
 record WithheldDeeds(CallTable table) {
   /**
    * Lets those go whose turn has come. A deed that is kept back because of earlier attempts has not
-   * been sent by this one, so its timeout does not run.
+   * been sent by this one, so its timeout does not run. Nor does that of a call which only a
+   * restore keeps from being repeated.
    */
   void review(long time) {
     var deeds = table.deeds;
-    if (deeds == null) {
-      return;
-    }
-    boolean owesLess = deeds.takeNews();
+    boolean owesLess = deeds != null && deeds.takeNews();
     for (var entry : table.open) {
-      if (owesLess
+      if (deeds != null
+          && owesLess
           && causeOf(entry) == Cause.OUT_OF_TURN
           && !deeds.isOutOfTurn(entry.delivery().idempotencyKey())) {
         entry.delivery().takeTurn(time);
         released(entry, time);
       }
       var cause = causeOf(entry);
-      if ((cause == Cause.OUT_OF_TURN || cause == Cause.ALREADY_SENT) && entry.deadline != 0) {
+      boolean waits =
+          cause == Cause.OUT_OF_TURN
+              || cause == Cause.ALREADY_SENT
+              || (cause != null && entry.delivery().isFromBackup());
+      if (waits && entry.deadline != 0) {
         entry.deadline = 0;
         table.changed(entry);
       }
@@ -55,6 +59,7 @@ record WithheldDeeds(CallTable table) {
         released(entry, time);
       }
     }
+    table.participants.endDoubt(Set.copyOf(paused.getReleasesList()));
   }
 
   /** Binds an attempt that an earlier release has started. It has repeated what its table has. */

@@ -1,6 +1,8 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.service.IdempotencyKeys;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * consumer's tuple, and by the marks of {@link Restores}.
  *
  * <p>Invariant: a deed leaves only if all that came before it is known.
+ *
+ * <p>Invariant: a prepare that another cluster may have confirmed is released only after its
+ * service's refusal, or on an operator's word. Any other release could lead to a second prepare,
+ * under another key.
  */
 public final class Withholding {
   static final String RESTORED = "restored";
@@ -44,7 +50,7 @@ public final class Withholding {
 
   /** Whether this send could make a deed for the second time. */
   static boolean isNeeded(Intent intent, PastSends past, Grant grant) {
-    return isDeed(intent)
+    return (isDeed(intent) || past.state().getFromBackup())
         && switch (causeOf(intent, past)) {
           case OUT_OF_TURN, ALREADY_SENT -> true;
           case KEY_EXPIRED -> past.hasKeyExpired(intent, grant);
@@ -67,14 +73,22 @@ public final class Withholding {
         && (intent.getKind() == Intent.Kind.ONCE || state.getWithdrawnBefore())) {
       return Cause.ALREADY_SENT;
     }
-    return past.reliesOnKey(intent) ? Cause.KEY_EXPIRED : Cause.FROM_BACKUP;
+    return past.reliesOnKey(intent) && !state.getFromBackup()
+        ? Cause.KEY_EXPIRED
+        : Cause.FROM_BACKUP;
   }
 
   /**
    * The past of a call that is about to be sent. If it follows an ending, and a backup has it as
-   * unsent, the other cluster may have sent it at once. So its key ages from then.
+   * unsent, the other cluster may have sent it at once. So its key ages from then. If a branch
+   * waits for it, its key is no guard: the service may have refused that, and the other cluster may
+   * then have made the deed under another.
    */
-  static PastSends withOtherCluster(Intent intent, PastSends past, Restores.Mark mark) {
+  static PastSends withOtherCluster(Intent intent, PastSends past, Grant grant) {
+    var mark = grant.mark();
+    if (mark.holdsOpenCalls() && mark.covers(intent) && isDeed(intent) && !intent.getDetached()) {
+      return past.fromBackup(past.reliesOnKey(intent) && !past.hasKeyExpired(intent, grant));
+    }
     return intent.getDetached()
             && isDeed(intent)
             && mark.unsentAtWallMillis() != 0
@@ -94,7 +108,9 @@ public final class Withholding {
       case KEY_EXPIRED ->
           "it may have arrived at %s, and its service may have forgotten its key since"
               .formatted(Instant.ofEpochMilli(past.firstWallMillis()));
-      case FROM_BACKUP -> "the cluster that was backed up may have sent it";
+      case FROM_BACKUP ->
+          "the cluster that was backed up may have "
+              + (intent.hasPrepares() ? "confirmed it" : "sent it");
     };
   }
 
@@ -106,6 +122,11 @@ public final class Withholding {
       var cause = entry.delivery == null ? null : entry.delivery.withheldFor();
       if (cause == Cause.OUT_OF_TURN) {
         outOfTurn = entry.delivery().intent();
+      } else if (cause == Cause.FROM_BACKUP && entry.delivery().mayBeConfirmed()) {
+        return fromBackup(
+            "may have committed it, and confirmed %s. Here that has neither a yes nor a no. Resume it to ask again under the same key, and to make all later deeds, or cancel it."
+                .formatted(nameOf(entry.delivery().intent())),
+            workflow);
       } else if (cause == Cause.FROM_BACKUP) {
         return beforeDeedOfBackup(entry.delivery().intent(), workflow);
       } else if (cause != null) {
@@ -125,8 +146,9 @@ public final class Withholding {
     if (deeds != null && append.getEnding().getCommitted() && deeds.isInDebt()) {
       return inDebt(deeds, "commit");
     }
+    var release = beforeRelease(append, workflow);
     if (!restores.marks(workflow)) {
-      return null;
+      return release;
     }
     var mark = restores.markOf(workflow);
     for (var intent : callsOf(append, workflow)) {
@@ -136,37 +158,45 @@ public final class Withholding {
         return beforeDeedOfBackup(intent, workflow);
       }
     }
-    for (var prepare : mayBeConfirmed(workflow, restores)) {
-      if (append.hasEnding() && !append.getEnding().getCommitted()) {
-        return fromBackup(
-            "may have committed it, and confirmed %s. Here it is about to abort. Resume it to abort, and to release that."
-                .formatted(nameOf(prepare)),
-            workflow);
-      } else if (append.getProgress().getCancelsList().contains(prepare.getCall())) {
-        return fromBackup(
-            "may have committed it, and confirmed %s. Here it no longer wants that. Resume it to release that, or cancel it."
-                .formatted(nameOf(prepare)),
-            workflow);
-      }
-    }
-    return append.getFeedsTrigger()
+    return release == null && append.getFeedsTrigger()
         ? fromBackup(
             "may have committed it, and a trigger there may have acted on what it puts. Resume it to"
                 + " put that again, or cancel it.",
             workflow)
-        : null;
+        : release;
   }
 
-  /** The prepares that the cluster which was backed up may have confirmed. */
-  public static List<Intent> mayBeConfirmed(WorkflowState workflow, Restores restores) {
-    // A restore by an earlier release has logged their releases with no pause.
-    if (!restores.knowsClusters()) {
-      return List.of();
+  /** Null unless this append would release a prepare that may be confirmed. */
+  private static @Nullable Paused beforeRelease(Append append, WorkflowState workflow) {
+    var released = workflow.calls().participants.inDoubtAndReleasedBy(append);
+    if (released.isEmpty()) {
+      return null;
     }
-    return workflow.calls().participants.standing().stream()
-        .filter(restores.markOf(workflow)::covers)
-        .filter(Prepares::leavesATrace)
-        .toList();
+    var names =
+        released.stream().map(Withholding::nameOf).distinct().limit(MAX_OWED_SHOWN).toList();
+    var step =
+        append.hasEnding() && !append.getEnding().getCommitted()
+            ? "is about to abort. Resume it to abort, and to release that."
+            : "no longer wants that. Resume it to release that, or cancel it.";
+    var doubt =
+        "may have committed it, and confirmed %s. Here it %s"
+            .formatted(String.join(", ", names), step);
+    return fromBackup(doubt, workflow).toBuilder()
+        .addAllReleases(released.stream().map(Intent::getCall).toList())
+        .build();
+  }
+
+  /**
+   * Whether this answer must not end its call: a prepare that may be confirmed, and of which the
+   * answer says neither yes nor no. A failure that is posted after a 202 is a no.
+   */
+  static boolean leavesInDoubt(@Nullable Delivery call, Answer answer) {
+    return call != null
+        && call.mayBeConfirmed()
+        && (answer.getKind() == Answer.Kind.TIMED_OUT
+            || (answer.getKind() == Answer.Kind.FAILED
+                && call.stage() != Stage.ACCEPTED
+                && !Prepares.rulesOutAConfirm(answer.getStatus())));
   }
 
   /** Those that an append makes or promises. */

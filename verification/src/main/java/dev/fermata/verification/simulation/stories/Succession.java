@@ -44,6 +44,7 @@ final class Succession implements Script {
   private static final ByteString PROGRAM = Program.pack(List.of(Estate.class));
   private static final String CLERK =
       "{'kind': 'consumer', 'type': 'attest', 'channel': 'matters'}";
+  private static final Set<String> CALLS_OF_BRANCHES = Set.of("wire", "charge", "hold", "vote");
   private static final int PLOTS = 1_000;
   private static final int MAX_SKEW_MILLIS = 60_000;
 
@@ -71,6 +72,7 @@ final class Succession implements Script {
   private final Map<String, ByteString> replies = new LinkedHashMap<>();
 
   private boolean isFenced;
+  private boolean isRestored;
   private long commits;
 
   Succession(World world) {
@@ -93,7 +95,7 @@ final class Succession implements Script {
     world.scheduler.after(random.between(0, 4_000), injector::end);
 
     var cut = archive.latest();
-    var heir = skewed(new SimulatedCluster(world, shape(), notary::seenFrom));
+    var heir = skewed(new SimulatedCluster(world, shape(), this::fromHeir));
     heir.fleet().bootstrap(heir.clients(), cut.getShardsCount(), cut.getManifest().getOrigin());
     tradeFor(1_000, 300);
     heir.await("the standby", heir.clients()::allAnswered);
@@ -145,6 +147,7 @@ final class Succession implements Script {
    * The old cluster goes on with all that the heir has, so any deed of the heir's own is a second.
    */
   private void restore(Site heir, ArchiveLoader loader, ArchiveCut cut) {
+    isRestored = true;
     loader.restore(cut, Piece.getDefaultInstance(), () -> {});
     heir.await("the restore", heir.clients()::allAnswered);
     if (random.chance(0.5)) {
@@ -246,6 +249,15 @@ final class Succession implements Script {
     return (post, then) -> {
       if (isFenced) {
         world.fail(Check.ONE_CLUSTER, "the fenced cluster sent " + post);
+      }
+      notary.seenFrom(loop).send(post, then);
+    };
+  }
+
+  private CallTransport fromHeir(Loop loop) {
+    return (post, then) -> {
+      if (isRestored && CALLS_OF_BRANCHES.contains(post.operation())) {
+        world.fail(Check.ONE_DEED, "the restored cluster sent this unasked: " + post);
       }
       notary.seenFrom(loop).send(post, then);
     };
