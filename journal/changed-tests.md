@@ -926,3 +926,10 @@ The tests that replace those of the open bugs 862, 944, 947 and 1000 were not al
 
 These passed at 16faa6fc, or told other stories there: three seeds of `SimulationTest` (bugs 1166, 1317 and 1318), the successors of `ReproductionsIT` (96),
 the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late in `OldReleasesIT` (1319).
+
+## The order of inputs
+
+| Was | Is | Why |
+| --- | --- | --- |
+| `OpenMigrationBugsTest` demanded that a message which is ahead of its wait goes to no question that a fix adds later | `MigratedRepliesTest` demands the same result as without a migration | The new code does that by itself (bug 1331) |
+| `UnsentMemosTest` filtered a made-up response | It compares a real sandbox with a lane | The sandbox now chooses those memos (bug 1400) |

@@ -5,6 +5,9 @@ A home knows the order of its answers, messages and timers. Tuples come to other
 Now a stored tuple has the positions of its first and its last put. `StampingLog` fetches a position for each input, unless its workflow waits for no tuple and was never rewound.
 It does so before the input is acknowledged, so the order agrees with real time. `Arrivals` gives the lowest position first. A home refuses an append whose worker has passed over an earlier input.
 
+**The rule: an input goes next only once all earlier ones are known, and have had their whole effect.** So a blocked match reads linearizably before it is passed, a hint holds no tuple behind a later input,
+a timer is followed by its wait's last read, and no reply follows a timeout before its check.
+
 ## What lost
 
 - **Wall clocks.** They disagree.
@@ -21,7 +24,12 @@ It does so before the input is acknowledged, so the order agrees with real time.
 
 - Of three or more equal tuples, all but the last count as first. Commits that shared a combined hold count as the last of them.
 - An answer or a timer that gets no position within a second is recorded without one. A message waits.
-- A rewound run that lacks an earlier call goes by the old rules: messages, then tuples, then answers.
+- A rewound run that lacks an earlier call goes by the old rules until it first has nothing to do: messages, then tuples, then answers. One that owes a deed reads before it takes an answer.
+
+## Finding rare orders
+
+A seed has five dialogues at most, among much other load. A throwaway copy of `Simulation` ran only `dialogues::open` and `work`, with 25 dialogues in every seed and the same faults.
+It did about three seeds a second on each core, and 14 of its first 1,500 failed, where about one ordinary seed in 700 had.
 
 ## Cost
 

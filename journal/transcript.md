@@ -42,7 +42,7 @@ So "sold out" still aborts, and "no reply" does not.
 
 ## The price
 
-More changed conversations pause. These calls are known to ask nobody, and do not count: GET and HEAD, tickets, votes, and calls after which an ended run never listened.
+More changed conversations pause. These calls are known to ask nobody, and do not count: GET and HEAD, tickets, votes, and calls after which an ended run neither listened nor read the clock.
 
 It is tempting to excuse every question that the cut-off run had not yet listened after. But "quote at this price, mail the approver, wait" looks exactly like "ask for a yes to this price, write a log, wait".
 In the second, the yes to the old price would buy at the new one. So both pause.

@@ -15,4 +15,11 @@
 None covered a reply that is there before its wait begins. Shards now know when a tuple came, so one that is younger than the question could count. But so is every balance and restocked item.
 To the interpreter "ask, and take the reply" is "get a quote, and take stock". The API would have to say which channels hold replies.
 
+**Why no fix spares the gates.** Take a program that reads a price, posts it in a question, and takes a tuple from `x/ann`. A client puts that tuple after the question, and then the price changes.
+If the tuple says "yes, at that price", the second run must not have it. If it says "the goods are in", the second run must have it, with no operator.
+Both have the same bytecode, requests, tuples and times, up to names. So any rule does the same to both: it gives the wrong answer, or it pauses the backorder.
+
+A rule that pauses is possible. To miss no reply it must count every tuple that is younger than a changed output, whether or not the match had to wait, and that includes each balance and each restocked item.
+It would also need a position for a workflow's first call, which has none today. It was not built.
+
 **Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.

@@ -1,4 +1,4 @@
-# 1165: A message behind a false timeout pauses the workflow (open)
+# 1165: A message behind a false timeout pauses the workflow
 
 **Found by.** The simulation's dialogues, in one of about 2,200 seeds.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The message's line binds, though it was never appended and nothing outside had followed it.
 
-**A fix.** None has been tried. A rewind could drop the lines behind a timeout that no check has confirmed, as it drops those behind an unsent call.
+**Fix.** No message or awaited tuple follows a timeout until a check has confirmed that. Dropping the lines at the rewind was weighed, but a rewind to an earlier match cannot tell whether the timeout was true.
 
-**Test.** The simulation's check `REPLIES`: "a harmless rewind has paused it".
+**Test.** `RacingInputsTest.aMessageBindsNoRunToATimeoutThatTheCheckUndoes`.
 
-It has no test: later changes gave its seed another story.
+**Cost.** One more append where such an input comes in the same step as a timeout.

@@ -1,4 +1,4 @@
-# 1166: A new message passes an old tuple during a restarted timeout (open)
+# 1166: A new message passes an old tuple during a restarted timeout
 
 **Found by.** The simulation's dialogues, in one of about 2,200 seeds.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A timeout that no call or reply has followed holds nothing back, and the tuple counts as data. It is withheld for its old line, so its position is not compared.
 
-**A fix.** None has been tried. A new reply drops the old lines anyway, so they could be dropped before the positions are compared.
+**Fix.** Before a new message or tuple is let in, each open wait that is kept from an older tuple loses its hint. Positions then decide.
+And a timer's line that the run can no longer reach does not switch positions off. Nor does a new tuple pass a fired timer, and the messages behind that.
 
-**Test.** The simulation's check `REPLIES`: "came as".
+Dropping all old lines was weighed. It would also free the answers that had lost to the timer.
 
-`OpenSeedsTest.aNewMessagePassesNoOldTuple` shows it, and is expected to fail.
+**Test.** `PausedRacesTest.aNewInputPassesNoTupleThatARestartedTimerHoldsBack`, and `RacingInputsTest.aLaterTupleDoesNotPassAMessageThatIsBehindAnOldTimer`.
+
+**Cost.** None.

@@ -1,19 +1,18 @@
-# Open: two ways in which a migration still moves a reply
+# 1331: A migration moved a reply to a changed report
 
-Found by reading, while [993](993-migration-moves-a-reply.md) and [1364](1364-migration-adds-a-question.md) were fixed. Shown in the test kit only.
+**Found by.** Reading, while [993](993-migration-moves-a-reply.md) and [1364](1364-migration-adds-a-question.md) were fixed. Shown in the test kit only.
 
-## How it shows
+**How it showed.** A buyer said yes to what a workflow showed as its progress. A fix changed that, and took the old yes.
 
-A buyer says yes to what a workflow shows as its progress, and a fix changes that. Or a message comes before the workflow waits for it, and a fix adds a question before that wait. Either way the new code takes the old yes.
+**Cause.** A migration compared calls, and no labels or progress.
 
-## Cause
+**Fix.** `ShownReports` compares what both programs show at each reply, and at an open wait for one. A difference refuses the migration. If only the present report differs, a memo puts later replies in doubt.
+A fix may still add labels of other names, or a first progress. Comparing the sums that a rewind compares would have refused those too.
 
-A migration compares calls, and no labels or progress. And it runs the new code only as far as the recorded answers reach.
+**Test.** `MigratedRepliesTest`, from `anAwaitedReplyKeepsItsReport` on. No fix in the simulation changes a report.
 
-## What was weighed
+**Cost.** Such a fix needs `--allow-repeats`, or a waiver at the next reply.
 
-No fix was built. Comparing reports would break the manual's promise that a fix may change them freely. Refusing each workflow that has an unread message would stop every fix to a busy one. The second case needs a check when the message is taken, and that cannot tell an added question from one that the old code would have asked too.
-
-## Test
-
-`OpenMigrationBugsTest`, which is expected to fail.
+**What is no bug.** A message comes before its wait, and a fix adds a question in the part that has not run yet. The message then counts for that question.
+But so it does if the new code has run from the start, with the same requests and inputs at the same times. The migration has moved nothing: the program asks twice, and listens once.
+`aMessageThatIsAheadOfAQuestionFaresTheSameWithoutAMigration` runs both.

@@ -1,4 +1,4 @@
-# 1365: After a rewind, a later tuple beat an earlier one (partly open)
+# 1365: After a rewind, a later tuple beat an earlier one
 
 **Found by.** A model that wrote none of the code, on real nodes. The simulation's dialogues found the first half too.
 
@@ -8,7 +8,10 @@
 
 **Fix.** It does so after any load, rewind or wait.
 
-**Still open.** Once a rewind has changed a question, the run never counts as having caught up, and tuples that pile up go in the order of their branches.
-Using positions there was tried. A reply that was older than the replaced tuple then came before its question, and paused harmless runs.
+**The second half.** Once a rewind had changed a question, the run never counted as having caught up, so tuples that piled up went in the order of their branches.
+Using positions at once failed: a reply that was older than the replaced tuple came before its question, and paused harmless runs.
+They now count from the moment at which the run first has nothing to do, since all that comes later is in its true order. Only a run that owes a deed still reads before it takes an answer.
 
-**Test.** The simulation's check `REPLIES`, and `OpenRewindBugsTest.aPauseDecidesNoRaceAfterAChangedQuestion`.
+**Test.** The simulation's check `REPLIES`, and `PausedRacesTest.soDoTuplesAfterAChangedQuestion`.
+
+**Cost.** One flag in the transcript's head.

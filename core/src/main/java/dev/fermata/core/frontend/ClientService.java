@@ -601,6 +601,7 @@ public final class ClientService {
         .setType(type)
         .setInput(input)
         .setEncoding(Encoder.VERSION)
+        .setKeepsTranscript(true)
         .setParty(party)
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());

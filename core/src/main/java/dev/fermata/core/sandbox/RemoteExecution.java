@@ -40,6 +40,7 @@ final class RemoteExecution implements ExecutionHandle {
   private boolean fresh;
   private boolean knowsAllClaims;
   private Progress undrained = Progress.getDefaultInstance();
+  private List<Intent> undrainedMemos = List.of();
 
   RemoteExecution(Sandbox sandbox, Supervision supervision, Program program, History history) {
     this.sandbox = sandbox;
@@ -69,6 +70,7 @@ final class RemoteExecution implements ExecutionHandle {
           response = withLastClaims(answer);
           fresh = true;
           undrained = answer.getProgress();
+          undrainedMemos = answer.getMemosIfRewoundList();
           supervision.usage.clearBytes();
           supervision.usage.add(
               answer.getUsedMillis(), undrained.getCheckpoint().getState().size());
@@ -173,6 +175,7 @@ final class RemoteExecution implements ExecutionHandle {
     var drained = undrained;
     long end = drained.getSegment().getFrom() + drained.getSegment().getCount();
     undrained = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(end)).build();
+    undrainedMemos = List.of();
     return drained;
   }
 
@@ -196,9 +199,7 @@ final class RemoteExecution implements ExecutionHandle {
 
   @Override
   public List<Intent> undrainedMemos() {
-    return undrained.getIntentsList().stream()
-        .filter(it -> it.getKind() == Intent.Kind.MEMO && !it.getWithItsCalls())
-        .toList();
+    return undrainedMemos;
   }
 
   @Override

@@ -186,6 +186,7 @@ public final class SandboxServer {
       }
     }
     response.addAllClaims(grounded(running, running.claims()));
-    return response.setNeedsCheck(running.needsCheck()).setProgress(running.drain());
+    response.setNeedsCheck(running.needsCheck()).addAllMemosIfRewound(running.memosIfRewound());
+    return response.setProgress(running.drain());
   }
 }

@@ -11,7 +11,9 @@ import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ final class SpaceReads {
   /** The patterns of speculative reads that no check has confirmed or refuted yet. */
   private final List<Pattern> unproven = new ArrayList<>(2);
 
-  private final List<PendingRequest> pending = new ArrayList<>(0);
+  private final Map<Find, PendingRequest> pending = new LinkedHashMap<>(0);
   private int unanswered;
 
   SpaceReads(Router router, SpeculativeReads speculativeReads) {
@@ -48,6 +50,7 @@ final class SpaceReads {
   @Nullable Found guess(Find find) {
     boolean allowed =
         guessed.size() < MAX_SPECULATIVE_READS
+            && !find.getLinearizable()
             && !guessed.contains(find.getPattern())
             && !router.isLeaderless(Groups.ofShard(shardOf(find)));
     var speculative = allowed ? speculativeReads.about(find) : null;
@@ -66,19 +69,32 @@ final class SpaceReads {
     for (int i = 0; i < pages.length; i++) {
       int index = i;
       var find = finds.get(i);
-      Consumer<SpaceResponse> answered =
-          response -> {
-            pages[index] = response.getFound();
-            speculativeReads.learn(find, pages[index]);
-            refusedTakes.saw(find, pages[index]);
+      ask(
+          find,
+          page -> {
+            pages[index] = page;
             if (--unanswered == 0) {
-              pending.clear();
               then.accept(List.of(pages));
             }
-          };
-      pending.add(
-          router.askSpace(shardOf(find), SpaceRequest.newBuilder().setFind(find), 0, answered));
+          });
     }
+  }
+
+  private void ask(Find find, Consumer<Found> then) {
+    Consumer<SpaceResponse> answered =
+        response -> {
+          pending.remove(find);
+          var refusal = response.getChecked();
+          if (find.getLinearizable() && refusal.getHeldUp() && !refusal.getTooCostly()) {
+            ask(find, then);
+            return;
+          }
+          speculativeReads.learn(find, response.getFound());
+          refusedTakes.saw(find, response.getFound());
+          then.accept(response.getFound());
+        };
+    pending.put(
+        find, router.askSpace(shardOf(find), SpaceRequest.newBuilder().setFind(find), 0, answered));
   }
 
   boolean hasUncheckedSpeculation() {
@@ -101,7 +117,7 @@ final class SpaceReads {
   }
 
   void stop() {
-    pending.forEach(PendingRequest::cancel);
+    pending.values().forEach(PendingRequest::cancel);
   }
 
   private int shardOf(Find find) {

@@ -27,12 +27,11 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   @Nullable Branch next(Branch reader) throws PageWanted {
     var message = interpreter.mailroom().due();
     var input = message == null ? nextAnswer() : message;
+    boolean goesByPosition = blocks(reader) && interpreter.transcript().goesByPositions();
+    if (interpreter.ledger().isInDebt() && message == null && !isATimerNext()) {
+      input = null; // An old answer could cancel the branch that is to make an owed deed.
+    }
     boolean isStamped = input != null && input.hasCameAt();
-    // After a rewind the old answers are older than the tuples that have replaced others.
-    boolean goesByPosition =
-        blocks(reader)
-            && !interpreter.ledger().isInDebt()
-            && interpreter.transcript().hasCaughtUp();
     if (!(goesByPosition && isStamped) && yieldsToNews(reader, message)) {
       return null;
     } else if (!goesByPosition || !(isStamped || interpreter.hasWaited)) {
@@ -62,6 +61,11 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
     first.tuplesCameAt = null;
     return first;
+  }
+
+  /** When the tuples came that the branch would get. Null if it would stay blocked. */
+  @Nullable Position of(Branch reader, boolean onlyNew) throws PageWanted {
+    return readers.apply(reader).arrival(onlyNew);
   }
 
   /**
@@ -123,7 +127,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   }
 
   private @Nullable Position look(Branch branch, boolean onlyNew) throws PageWanted {
-    branch.tuplesCameAt = readers.apply(branch).arrival(onlyNew);
+    branch.tuplesCameAt = of(branch, onlyNew);
     return branch.tuplesCameAt;
   }
 
@@ -142,6 +146,11 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
             && answered.awaitedCall().getKind() != Intent.Kind.TIMER
             && match.wants().getLast().alternative() > 1
             && !match.wants().stream().allMatch(Want::shared));
+  }
+
+  private boolean isATimerNext() {
+    var answered = calls.deliverable().nextBranch();
+    return answered != null && answered.awaitedCall().getKind() == Intent.Kind.TIMER;
   }
 
   private @Nullable Answer nextAnswer() {

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CallFacts;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationBaseline;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
@@ -29,6 +30,7 @@ final class AskedQuestions {
   private final Execution execution;
   private final MigrationQuestion migration;
   private final MigrationBaseline old;
+  private final ShownReports reports;
 
   /** By the event of each reply, a hash of the calls before it. */
   private final Map<Long, Long> atReplies = new TreeMap<>();
@@ -51,6 +53,7 @@ final class AskedQuestions {
     this.execution = execution;
     this.migration = migration;
     old = migration.getBaseline();
+    reports = new ShownReports(execution, migration);
   }
 
   /** Sees each event, also beyond the replay. */
@@ -65,6 +68,7 @@ final class AskedQuestions {
     long event = execution.journal().position();
     long calls = hashOfCalls();
     atReplies.put(event, calls);
+    reports.noteReply(event);
     if (!old.containsCallsAtReplies(event)) {
       uncompared = next.getSubject();
     } else if (moved == null && old.getCallsAtRepliesOrThrow(event) != calls) {
@@ -75,6 +79,7 @@ final class AskedQuestions {
   void addTo(MigrationBaseline.Builder baseline) {
     baseline.putAllCallsAtReplies(atReplies);
     comeToRest();
+    reports.addTo(baseline);
     if (atOpenWait != null
         && !execution.hasFailed()
         && !migration.getPausedAs().equals("runaway")) {
@@ -106,6 +111,19 @@ final class AskedQuestions {
     }
   }
 
+  /**
+   * Puts later replies in doubt, if they may be to a report that only the old program has shown.
+   */
+  void guardLaterReplies(MigrationVerdict.Builder verdict) {
+    var run = execution.interpreter();
+    var memo = run.transcript().keyOfAChangedReport();
+    if (!migration.getAllowRepeats()
+        && reports.lackThePresentOne()
+        && run.calls().answerTo(memo) == null) {
+      verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
+    }
+  }
+
   /** Of the new program, once it has run as far as it can. */
   Optional<String> problem() {
     var leftOut = leftOut();
@@ -127,6 +145,11 @@ final class AskedQuestions {
               + " that. Allow repeats if it may count all the same.");
     }
     comeToRest();
+    if (reports.differAtAReply()) {
+      return Optional.of(
+          "The new code shows other labels or progress where a reply has come or is awaited, which"
+              + " would count as the reply to those. Allow repeats if it may.");
+    }
     return old.hasCallsAtOpenWait()
             && run.returnedRoot() == null
             && !Objects.equals(atOpenWait, old.getCallsAtOpenWait())
@@ -147,6 +170,7 @@ final class AskedQuestions {
     if (run.tree().branches().stream().anyMatch(this::awaitsAReply)
         && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall())) == null) {
       atOpenWait = hashOfCalls();
+      reports.noteReply(ShownReports.NEXT_REPLY);
     }
   }
 

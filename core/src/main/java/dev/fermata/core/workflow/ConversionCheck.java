@@ -67,10 +67,19 @@ public final class ConversionCheck {
   }
 
   private Optional<String> doubt() {
-    return question.getWasRewound() && execution.doubtsReplies()
+    return question.getWasRewound() && execution.doubtsReplies() && mayMatter()
         ? Optional.of(
-            "A rewind has cut off a call or timer. If a reply comes before it has repeated that, it is paused as conflict.")
+            "A rewind may have changed its calls, timers, labels or progress. If a reply comes, it can be paused as conflict.")
         : Optional.empty();
+  }
+
+  /** Most rewound workflows doubt their replies, and never get one. */
+  private boolean mayMatter() {
+    var run = execution.interpreter();
+    return run.program().hasMailboxes()
+        || run.inputs().anyListens()
+        || run.transcript().lacksATimeout()
+        || run.outputs().lacksACall();
   }
 
   private MigrationVerdict verdict() {

@@ -3,7 +3,9 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Line;
+import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -105,7 +107,8 @@ final class InputOrder {
       return toSkipHints();
     }
     // Hints that the run never comes to must not favour all later reads.
-    return transcript.hasCaughtUp() && old.find(this::isWithinReach) < 0 ? null : reader;
+    boolean isBeyondThem = transcript.hasCaughtUp() || transcript.goesByPositions();
+    return isBeyondThem && old.find(this::isWithinReach) < 0 ? null : reader;
   }
 
   private boolean isWithinReach(Line hint) {
@@ -177,16 +180,14 @@ final class InputOrder {
     var timer = sleeper.awaitedCall();
     int firedAt =
         calls.isDeliverable(timer.getCall()) ? calls.placeOf(timer.getCall()) : Integer.MAX_VALUE;
-    var turn = isSame && line.getTold() ? holdBackNewReplies() : newReply(firedAt);
-    if (turn == null) {
-      boolean hasNewTimers = !isSame || (inputs.timers() > line.getTimers() && !old.hasReplies());
-      turn =
-          answer(
-              it ->
-                  it.place < firedAt
-                      && transcript.isNew(it.key)
-                      && (hasNewTimers || !it.isTimer()));
-    }
+    boolean hasNewTimers = !isSame || (inputs.timers() > line.getTimers() && !old.hasReplies());
+    Predicate<KnownCall> isEarlier =
+        it -> it.place < firedAt && transcript.isNew(it.key) && (hasNewTimers || !it.isTimer());
+    var turn =
+        isSame && line.getTold()
+            ? holdBackNewReplies()
+            : newReply(calls.deliverable().first(isEarlier.or(it -> it.place == firedAt)));
+    turn = turn == null ? answer(isEarlier) : turn;
     if (turn != null) {
       return turn;
     }
@@ -205,8 +206,7 @@ final class InputOrder {
   private Turn news() throws PageWanted {
     Predicate<KnownCall> passes = it -> it.isTimer() || it.isGivenUp() || transcript.isNew(it.key);
     transcript.isOnTrack = false;
-    var answered = calls.deliverable().first(passes);
-    var turn = newReply(answered == null ? Integer.MAX_VALUE : answered.place);
+    var turn = newReply(calls.deliverable().first(passes));
     return Objects.requireNonNullElseGet(turn == null ? answer(passes) : turn, this::waiting);
   }
 
@@ -225,15 +225,44 @@ final class InputOrder {
     return takeover == null ? Turn.NOBODY : new Turn.ToRekey(takeover);
   }
 
-  private @Nullable Turn newReply(int beforePlace) throws PageWanted {
-    var turn = message(it -> !old.has(it.getCall()) && calls.placeOf(it.getCall()) < beforePlace);
-    var message = turn instanceof Turn.ToReceive(var it) ? it : null;
-    var reader =
-        message == null || message.hasCameAt() ? arrivals.firstBefore(message, true) : null;
-    if (reader != null) {
+  /** Lets in the earliest new message or tuple, unless that has come after this call's answer. */
+  private @Nullable Turn newReply(@Nullable KnownCall answered) throws PageWanted {
+    int place = answered == null ? Integer.MAX_VALUE : answered.place;
+    var turn = message(it -> !old.has(it.getCall()) && calls.placeOf(it.getCall()) < place);
+    var answer = answered != null && transcript.goesByPositions() ? answered.answer : null;
+    var input = turn instanceof Turn.ToReceive(var message) ? message : answer;
+    if (turn instanceof Turn.ToReceive(var message) && !message.hasCameAt()) {
+      return turn;
+    }
+
+    var reader = arrivals.firstBefore(input, true);
+    var cameAt = input == null ? null : input.getCameAt();
+    cameAt = reader == null ? cameAt : arrivals.of(reader, true);
+    boolean isNew = reader != null || turn != null;
+    if (isNew && cameAt != null && releasesTuplesBefore(cameAt)) {
+      return newReply(answered);
+    } else if (reader != null) {
       return new Turn.ToRead(reader, null);
     }
-    return turn == null ? listener(_ -> true) : turn;
+    return turn == null ? listener(it -> it.tuplesCameAt == null) : turn;
+  }
+
+  /**
+   * A new input must not pass an older tuple that is kept from its open wait, so that tuple's hint
+   * is dropped. Returns whether there was one.
+   */
+  private boolean releasesTuplesBefore(Position input) throws PageWanted {
+    for (int i = 0; !old.hasReplies() && i < old.size(); i++) {
+      var hint = old.get(i);
+      var reader = hint.getPicksCount() > 0 ? inputs.waiterFor(hint) : null;
+      var cameAt = reader != null && reader.hasPassedOver ? arrivals.of(reader, false) : null;
+      if (cameAt != null && SerialOrder.isBefore(cameAt, input)) {
+        var _ = old.remove(i);
+        interpreter.queues().readAgain();
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Turn listener(Predicate<Branch> test) {

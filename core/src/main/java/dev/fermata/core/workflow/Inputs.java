@@ -212,6 +212,12 @@ final class Inputs {
     return line.setOutputs(interpreter.outputs().hash()).setListeners(listeners);
   }
 
+  boolean couldHearAReply(Wait.Matching match) {
+    return match.hasMailbox()
+        || (listens(match) && match.takesFromSpace())
+        || match.wants().stream().anyMatch(it -> it.shared() && namesTheWorkflow(it.pattern()));
+  }
+
   boolean namesTheWorkflow(Pattern pattern) {
     return new Addressee(Namespace.localName(interpreter.start().getWorkflow())).isIn(pattern);
   }

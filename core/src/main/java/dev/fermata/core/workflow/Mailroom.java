@@ -98,6 +98,12 @@ final class Mailroom {
             .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
   }
 
+  /** Whether one of the match's mailboxes holds a message that was delivered, and is not taken. */
+  boolean hasAMessageFor(Wait.Matching match) {
+    return match.wants().stream()
+        .anyMatch(it -> isMailbox(it) && interpreter.channels().holdsPrivately(it.channel()));
+  }
+
   /** Follows the event that records this. */
   void deliver(Answer message) {
     var envelope = message.getEnvelope();

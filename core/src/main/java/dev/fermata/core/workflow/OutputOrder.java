@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds whether a rewound run tells the outside what it has been told, in that order. The outside
@@ -57,11 +58,28 @@ final class OutputOrder {
     }
   }
 
-  /** Notes a wait that begins. Returns whether it would be an owed one, but for added outputs. */
-  boolean beginsOutOfPlace(Branch branch) {
-    if (owedWaits.isEmpty()) {
-      return false;
-    }
+  /**
+   * Notes a wait that begins. Returns whether it would be an owed one, but for added outputs.
+   *
+   * @param findsAReply says which of the matches that do not wait count as well
+   */
+  boolean beginsOutOfPlace(Branch branch, Predicate<Wait.Matching> findsAReply) {
+    return !owedWaits.isEmpty()
+        && (waits(branch)
+            || (branch.waitingFor instanceof Wait.Matching it && findsAReply.test(it)))
+        && standsInOutOfPlace(branch);
+  }
+
+  void noteOpenWait(Branch branch) {
+    var _ = beginsOutOfPlace(branch, _ -> false);
+  }
+
+  /** A match that has got what an owed wait was for stands in for that, even if it did not wait. */
+  void served(Branch branch) {
+    var _ = beginsOutOfPlace(branch, _ -> true);
+  }
+
+  private boolean standsInOutOfPlace(Branch branch) {
     boolean isOutOfPlace = false;
     for (long wait : waitsOf(branch)) {
       var forTheSame = owedWaits.subSet(wait & ~SAID, true, wait | SAID, true);
@@ -76,16 +94,16 @@ final class OutputOrder {
   /** A wait may have begun before another branch made the last output. */
   void noteOpenWaits(Iterable<Branch> branches) {
     if (!owedWaits.isEmpty() && outputs.hash() == head.getOwedOutputs()) {
-      for (var branch : branches) {
-        var _ = beginsOutOfPlace(branch);
-      }
+      branches.forEach(this::noteOpenWait);
     }
   }
 
   /** Notes where a run stands that has got further than all before it, if anybody listens. */
   void standsAt(Iterable<Branch> branches) {
     var open = new TreeSet<>(owedWaits.tailSet(0L));
-    branches.forEach(branch -> open.addAll(waitsOf(branch)));
+    for (var branch : branches) {
+      open.addAll(waits(branch) ? waitsOf(branch) : Set.of());
+    }
     head.clearOpenWaits().addAllOpenWaits(open);
     if (owedWaits.tailSet(0L).isEmpty()) {
       head.setShownOutputs(open.isEmpty() ? 0 : outputs.hash());
@@ -114,10 +132,14 @@ final class OutputOrder {
     head.clearOwedWaits().addAllOwedWaits(owedWaits);
   }
 
+  private static boolean waits(Branch branch) {
+    return !(branch.waitingFor instanceof Wait.Matching match) || match.blocking();
+  }
+
   /** A branch that waits for another may get a reply through that. Its number is negative. */
   private static Set<Long> waitsOf(Branch branch) {
     var waits = new LinkedHashSet<Long>(2);
-    if (branch.waitingFor instanceof Wait.Matching match && match.blocking()) {
+    if (branch.waitingFor instanceof Wait.Matching match) {
       for (var want : match.wants()) {
         if (want.shared() || Mailroom.isMailbox(want)) {
           waits.add(numberOf(want.digest(), branch) & Long.MAX_VALUE);

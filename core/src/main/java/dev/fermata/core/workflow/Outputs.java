@@ -36,7 +36,7 @@ final class Outputs {
   private long hash;
   private long reports;
 
-  /** How many of the calls that ask have been followed by a wait that could hear a reply. */
+  /** How many of the calls that ask may have been replied to, as far as this run can tell. */
   private int listenedAfter;
 
   /** The calls of earlier runs that this one has not used. Null until it is needed. */
@@ -87,6 +87,14 @@ final class Outputs {
   /** The part of the {@link #hash} that stems from labels and progress. */
   long reports() {
     return reports;
+  }
+
+  boolean hasSeveralCalls() {
+    return asked.size() > 1;
+  }
+
+  boolean hasUnheardCalls() {
+    return listenedAfter < asked.size();
   }
 
   void listened() {

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
+import dev.fermata.api.Mailbox;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Waits;
 import dev.fermata.api.Workflow;
@@ -293,6 +294,20 @@ public final class Program {
 
   AnswerTypes answerTypes() {
     return new AnswerTypes(code == null ? List.of() : code.hostCalls(), records.values());
+  }
+
+  boolean mayReport() {
+    return uses(Flow.class, "publish") || uses(Flow.class, "label");
+  }
+
+  boolean hasMailboxes() {
+    return uses(Mailbox.class, "of");
+  }
+
+  private boolean uses(Class<?> type, String method) {
+    return code != null
+        && code.hostCalls().stream()
+            .anyMatch(it -> it.owner().equals(type.getName()) && it.method().equals(method));
   }
 
   boolean mayHaveBusinessKeys() {

@@ -36,6 +36,8 @@ final class Reporter {
   /** Null after a change. */
   private @Nullable SelfReport report = SelfReport.getDefaultInstance();
 
+  Runnable afterAChange = () -> {};
+
   Reporter(Tree tree, Transcript transcript) {
     this.transcript = transcript;
     this.tree = tree;
@@ -48,6 +50,7 @@ final class Reporter {
     }
     progress = json;
     report = null;
+    afterAChange.run();
   }
 
   void label(Branch branch, String name, Iterable<String> values) {
@@ -67,6 +70,7 @@ final class Reporter {
       change += Keys.hash(ByteString.copyFromUtf8(name + "=" + label.value));
     }
     transcript.reported(branch, change);
+    afterAChange.run();
   }
 
   SelfReport report() {

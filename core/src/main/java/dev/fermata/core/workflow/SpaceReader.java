@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: only a timed wait ends otherwise than all tuples would end it, since no other match
  * may claim less than it has seen.
+ *
+ * <p>Invariant: no input passes a blocked match on the word of a provisional read. A blocked match
+ * claims nothing, so no check would find the tuple that it had missed.
  */
 record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, Fit fit) {
   /** A match looks for its old tuples behind at most so many others, and so many of their bytes. */
@@ -114,7 +117,18 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   private Finding find(Withheld withheld) throws PageWanted {
     // A guessed reply would bind later runs, or pause this one.
     channels().pageCache().allowGuesses(!Inputs.listens(match) || !mayHearAReply());
-    return channels().match(match.wants(), fit, withheld);
+    boolean wasBlocked = branch.wasBlocked;
+    channels().pageCache().readLinearizably(wasBlocked && isAboutToBePassed());
+    var finding = channels().match(match.wants(), fit, withheld);
+    branch.wasBlocked |= match.isBlockedBy(finding);
+    return !wasBlocked && branch.wasBlocked && isAboutToBePassed() ? find(withheld) : finding;
+  }
+
+  private boolean isAboutToBePassed() {
+    return interpreter.calls().deliverable().first(_ -> true) != null
+        || !interpreter.mailroom().undelivered().isEmpty()
+        || interpreter.queues().onSpace().stream()
+            .anyMatch(it -> it != branch && it.tuplesCameAt != null);
   }
 
   private @Nullable Finding unlessBlocked(Finding finding, Withheld withheld) throws PageWanted {

@@ -63,6 +63,17 @@ final class StoredLines extends AbstractList<Line> {
     return lines.remove(index);
   }
 
+  /** Takes back all changes since this copy was made. */
+  void restore(List<Line> copy) {
+    int same = 0;
+    while (same < size() && same < copy.size() && get(same).equals(copy.get(same))) {
+      same++;
+    }
+    firstChanged = Math.min(firstChanged, same);
+    lines.clear();
+    lines.addAll(copy);
+  }
+
   /** Records the pages that have changed. The caller must record the size with them. */
   void store() {
     int first = firstChanged < size() ? firstChanged - firstChanged % PAGE_LINES : size();

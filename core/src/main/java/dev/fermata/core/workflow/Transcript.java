@@ -43,6 +43,7 @@ final class Transcript {
   private final StoredLines past;
   private final OldLines old;
   private final OutputOrder order;
+  private final ToldEvents toldEvents;
 
   /** The stored lines of the events that are still to be replayed. */
   private final Deque<Line> toReplay = new ArrayDeque<>(0);
@@ -64,8 +65,6 @@ final class Transcript {
   /** The first event that follows an output which has not been drained. */
   private long firstAfterUnsent = Long.MAX_VALUE;
 
-  private long drainedOutputs;
-
   /** The journal must be at its checkpoint. */
   Transcript(Interpreter interpreter, KnownCalls calls, JournalTail journal, Outputs outputs) {
     this.interpreter = interpreter;
@@ -73,6 +72,7 @@ final class Transcript {
     this.journal = journal;
     this.outputs = outputs;
     secret = interpreter.start().getSecret();
+    toldEvents = new ToldEvents(calls, secret);
 
     var memo = calls.hasMemos() ? calls.answerTo(keyOf("transcript", 0)) : null;
     hasHead = memo != null;
@@ -84,6 +84,9 @@ final class Transcript {
     newCalls = new LinkedHashSet<>(head.getNewCallsList());
     outputs.excused().addAll(head.getExcusedCallsList());
     order = new OutputOrder(head, outputs);
+    if (calls.hasMemos() && calls.answerTo(keyOfAChangedReport()) != null) {
+      head.setMisplacedAt(0);
+    }
     past = new StoredLines(calls, secret, "past lines", head.getPastLines());
     old =
         new OldLines(
@@ -143,6 +146,22 @@ final class Transcript {
 
   boolean hasCaughtUp() {
     return old.areAllHints() && !isBehindFor(Line.getDefaultInstance());
+  }
+
+  /**
+   * Whether positions say which input is next. Just after a rewind they do not, since the old
+   * inputs are older than the tuples that have replaced others.
+   */
+  boolean goesByPositions() {
+    return head.getHasRested()
+        || !(old.hasReplies()
+            || interpreter.ledger().isInDebt()
+            || isBehindFor(Line.getDefaultInstance()));
+  }
+
+  /** The run has had all inputs that have come so far. */
+  void rest() {
+    head.setHasRested(true);
   }
 
   /** Whether the run that got furthest had returned or aborted. */
@@ -233,7 +252,7 @@ final class Transcript {
 
   void called(Branch branch, Intent call) {
     if (outputs.called(branch, call) && !calls.isRecorded(call.getCall())) {
-      noteUnsent();
+      noteUnsent(!interpreter.isReplaying());
     }
   }
 
@@ -258,7 +277,7 @@ final class Transcript {
    * it returns the last of them.
    */
   @Nullable Line begins(Branch waiter) {
-    if (!order.beginsOutOfPlace(waiter)
+    if (!order.beginsOutOfPlace(waiter, interpreter.mailroom()::hasAMessageFor)
         || interpreter.isReplaying()
         || hasANewWaiver()
         || !old.areAllHints()
@@ -274,14 +293,14 @@ final class Transcript {
 
   /** A checkpoint has this branch at a wait. */
   void restored(Branch waiter) {
-    var _ = order.beginsOutOfPlace(waiter);
+    order.noteOpenWait(waiter);
   }
 
   void reported(Branch branch, long change) {
     order.noteReports();
     outputs.reported(branch, change);
     order.noteReports();
-    noteUnsent();
+    noteUnsent(isLive);
   }
 
   void answered(Intent call) {
@@ -295,9 +314,12 @@ final class Transcript {
    *
    * @param finding null if its branch is cancelled
    */
-  void ended(Wait.Matching match, @Nullable Finding finding) {
-    if (match.hasMailbox() || (Inputs.listens(match) && match.takesFromSpace())) {
+  void ended(Branch branch, Wait.Matching match, @Nullable Finding finding) {
+    if (outputs.hasUnheardCalls() && interpreter.inputs().couldHearAReply(match)) {
       outputs.listened();
+    }
+    if (finding != null && finding.getPicksCount() > 0) {
+      order.served(branch);
     }
     if (finding != null
         && head.hasHeldAt()
@@ -336,6 +358,11 @@ final class Transcript {
     return key;
   }
 
+  /** The key of a memo by which a migration puts all replies in doubt until the next waiver. */
+  ByteString keyOfAChangedReport() {
+    return keyOf("changed report", head.getWaivers());
+  }
+
   /** Acts on what the call table says, once the replay has shown which entries are this run's. */
   void goLive() {
     if (isLive) {
@@ -347,8 +374,13 @@ final class Transcript {
     if (!hasHead) {
       // An earlier release may have run it, which kept no transcript.
       head.setLacksOlderTimers(calls.unrepeatedFirings() > 0);
-      hasHead = calls.hasUnusedTimers();
-      var _ = noteTold();
+      hasHead = calls.hasUnusedTimers() || interpreter.mayHaveOlderRewinds;
+      // Nothing is left of the reports that it has cut off, or of the first order of the calls.
+      if (interpreter.mayHaveOlderRewinds
+          && (interpreter.program().mayReport() || outputs.hasSeveralCalls())) {
+        order.misplacedAt(0);
+      }
+      var _ = storesLines && toldEvents.advance(past, outputs.hash());
     } else if (hasANewWaiver()) {
       head.setWaivers(head.getWaivers() + 1)
           .clearLostTimeouts()
@@ -381,8 +413,8 @@ final class Transcript {
     for (int i = 0; !old.isEmpty() && i < progress.getIntentsCount(); i++) {
       newCalls.add(Keys.number(progress.getIntents(i).getCall()));
     }
-    if (noteTold()) {
-      calls.tieToTheDrain(keyOf("told", 0));
+    if (storesLines && toldEvents.advance(past, outputs.hash())) {
+      toldEvents.tieToTheDrain();
     }
     firstAfterUnsent = Long.MAX_VALUE;
     head.setHadEnded(head.getHadEnded() && !old.isEmpty());
@@ -411,10 +443,26 @@ final class Transcript {
         past.set(i, line.toBuilder().setUnread(true).build());
       }
     }
-    head.setHadEnded(old.isEmpty() ? hasEnded : head.getHadEnded());
+    head.setHadEnded(old.isEmpty() ? hasEnded : head.getHadEnded()).clearHasRested();
     outputs.excuseSilentCalls(hasEnded && !interpreter.inputs().anyListens());
-    hasHead |= !outputs.excused().isEmpty();
+    hasHead |= !outputs.excused().isEmpty() || !interpreter.start().getKeepsTranscript();
     store();
+  }
+
+  /** Returns the memos that {@link #rewinding} would leave. A drain must follow. */
+  List<Intent> memosIfRewound(boolean hasEnded) {
+    goLive();
+    var lines = List.copyOf(past);
+    var before = head.build();
+    var excused = List.copyOf(outputs.excused());
+    rewinding(hasEnded);
+    var memos = calls.undrainedMemos();
+
+    past.restore(lines);
+    head.clear().mergeFrom(before);
+    outputs.excused().clear();
+    outputs.excused().addAll(excused);
+    return memos;
   }
 
   private void store() {
@@ -450,7 +498,7 @@ final class Transcript {
 
   /** Takes the lines from this event on out of the past, and returns them, the latest first. */
   private List<Line> cutAt(long event) {
-    long told = told();
+    long told = toldEvents.cutAt(event);
     var cut = new ArrayList<Line>();
     while (!past.isEmpty() && past.getLast().getEvent() >= event) {
       var line = past.removeLast().toBuilder();
@@ -458,9 +506,6 @@ final class Transcript {
       cut.add(line.setTold(line.getTold() || line.getEvent() < told).build());
     }
 
-    if (told > event) {
-      setTold(event);
-    }
     if (head.getMissedAt() >= event) {
       head.clearMissedAt();
     }
@@ -473,39 +518,10 @@ final class Transcript {
     if (head.getFullAt() >= event) {
       head.clearFullAt();
     }
-    head.setEvents(event).setRewoundTo(event);
+    head.setEvents(event).setRewoundTo(event).clearHasRested();
     order.cutAt(event);
     newCalls.clear();
     return cut;
-  }
-
-  /** Notes the last timer that an output has followed, and returns whether that is news. */
-  private boolean noteTold() {
-    if (!storesLines || drainedOutputs == outputs.hash()) {
-      return false;
-    }
-    drainedOutputs = outputs.hash();
-
-    long told = told();
-    for (var line : past.reversed()) {
-      if (line.getEvent() < told) {
-        break;
-      } else if (line.getKind() == Line.Kind.TIMER && line.getOutputs() != drainedOutputs) {
-        setTold(line.getEvent() + 1);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** The outside may know of all events before this one. */
-  private long told() {
-    var memo = calls.answerTo(keyOf("told", 0));
-    return memo == null ? 0 : Long.parseLong(memo.getBody().toStringUtf8());
-  }
-
-  private void setTold(long event) {
-    calls.updateMemo(keyOf("told", 0), ByteString.copyFromUtf8(Long.toString(event)));
   }
 
   /** Whether the outside knew of the last timer when a rewind cut it off. */
@@ -527,8 +543,8 @@ final class Transcript {
     }
   }
 
-  private void noteUnsent() {
-    if (isLive) {
+  private void noteUnsent(boolean isNew) {
+    if (isNew) {
       firstAfterUnsent = Math.min(firstAfterUnsent, journal.position());
     }
   }

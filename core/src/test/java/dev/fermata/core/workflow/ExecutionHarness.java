@@ -106,6 +106,16 @@ final class ExecutionHarness {
     }
   }
 
+  /** Appends the next event as at the end of a slice, and moves to another worker. */
+  void reloadAfterOneEvent() {
+    while (execution.run(wallMillis, () -> execution.journal().position() > length)
+        instanceof Pause.Reading reading) {
+      execution.found(space.find(reading.find()));
+    }
+    store(execution.drain());
+    execution = Execution.resume(program, history());
+  }
+
   /** Answers one call after another until the workflow ends. */
   Ending finish() {
     while (true) {

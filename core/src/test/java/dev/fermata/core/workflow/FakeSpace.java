@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
@@ -22,6 +23,12 @@ final class FakeSpace {
   /** Hides the oldest match from takers, as if another had just been offered it. */
   boolean steers;
 
+  /** Only a linearizable read sees any tuple, as if their commits had not been applied yet. */
+  boolean lags;
+
+  /** When all tuples came. */
+  Position putAt = Position.getDefaultInstance();
+
   int finds;
 
   /** The position of a new snapshot. */
@@ -36,6 +43,9 @@ final class FakeSpace {
 
   Found find(Find find) {
     finds++;
+    if (lags && !find.getLinearizable()) {
+      return Found.getDefaultInstance();
+    }
     if (find.getCountOnly()) {
       return Found.newBuilder().setTotal(count(find.getPattern())).build();
     }
@@ -53,7 +63,7 @@ final class FakeSpace {
     int next = find.getAfter().isEmpty() ? first : Integer.parseInt(find.getAfter().toStringUtf8());
     long missing = find.getCopies() == 0 ? Long.MAX_VALUE : find.getCopies();
     for (; next < rows.size() && missing > 0 && found.getRowsCount() < PAGE_ROWS; next++) {
-      found.addRows(rows.get(next));
+      found.addRows(rows.get(next).toBuilder().setFirstPut(putAt));
       missing -= rows.get(next).getCount();
     }
     return found.setNext(ByteString.copyFromUtf8(next < rows.size() ? "" + next : "")).build();

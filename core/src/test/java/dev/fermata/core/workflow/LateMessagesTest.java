@@ -52,6 +52,20 @@ class LateMessagesTest {
     assertThat(ending.getDetail()).contains(Conflicts.OVER_A_REPLY);
   }
 
+  /** Its journal cannot show whether the rewind has added the first question. */
+  @Test
+  void soIsOneThatLacksNothingOfWhichATraceIsLeft() {
+    var first = atTheSecondWait();
+    first.settle();
+    var parked = withoutTranscript(first.history()).setMayHaveOlderRewinds(true);
+    var question = MigrationQuestion.newBuilder().setWasRewound(true).setHistory(parked).build();
+
+    var upgraded = new ExecutionHarness(PROGRAM, parked.addAnswers(yes()).build(), new FakeSpace());
+
+    assertThat(upgraded.finish().getDetail()).contains(Conflicts.OVER_A_REPLY);
+    assertThat(ConversionCheck.obstacle(PROGRAM, question).orElse("")).contains("If a reply comes");
+  }
+
   @Test
   void theCheckOfAnUpgradeListsIt() {
     var first = atTheSecondWait();

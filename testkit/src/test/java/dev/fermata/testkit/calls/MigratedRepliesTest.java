@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration gives no reply to another question than it was for, unless repeats are allowed. */
 class MigratedRepliesTest {
@@ -21,6 +22,8 @@ class MigratedRepliesTest {
   private static final String ASKS_ASIDE =
       "var asking = flow.fork(Desk::ask); %s; asking.cancel(); return hold(flow, PRICE);";
   private static final String ASKS_FIRST = "ask(flow); %s; return PRICE;";
+  private static final String REPORTS_FIRST =
+      "flow.publish(new Note(PRICE)); hold(flow, \"a while\"); %s; return PRICE;";
 
   private final Versions versions;
 
@@ -103,6 +106,73 @@ class MigratedRepliesTest {
     reply(by);
 
     assertThat(versions.cluster.status("w").getPaused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {"flow.publish(new Note(PRICE)) # MESSAGE", "flow.label(\"price\", PRICE) # TUPLE"})
+  void anAwaitedReplyKeepsItsReport(String report, By by) {
+    start(report + "; %s; return hold(flow, \"end\");", by);
+
+    assertThat(versions.migrate(false)).contains("other labels or progress");
+    reply(by);
+    assertThat(versions.migrate(false)).contains("other labels or progress");
+    assertThat(versions.migrate(true)).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatIsAheadOfItsWait() {
+    start(REPORTS_FIRST, By.MESSAGE);
+    reply(By.MESSAGE);
+
+    assertThat(versions.migrate(false)).contains("other labels or progress");
+    assertThat(versions.finish()).isEqualTo("900");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaterReplyToAChangedReportIsInDoubt(By by) {
+    start(REPORTS_FIRST, by);
+    migrateAndAnswer();
+    reply(by);
+
+    assertThat(versions.cluster.status("w").getPaused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void labelsOfOtherNamesAndAFirstProgressMayBeAdded(By by) {
+    start(
+        """
+        [[|flow.label("region", "north"); flow.publish(new Note("waits"));]]
+        flow.label("approver", "ann");
+        %s;
+        return PRICE;
+        """,
+        by);
+
+    assertThat(versions.migrate(false)).isEmpty();
+    reply(by);
+    assertThat(versions.cluster.result("w")).isEqualTo("5000");
+  }
+
+  /** The new code gives such a message to its last question also if it has run from the start. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMessageThatIsAheadOfAQuestionFaresTheSameWithoutAMigration(boolean migrates) {
+    var added = "flow.call(HOLD.question(), new Note(\"fee\"));";
+    start(
+        "hold(flow, \"news\"); "
+            + (migrates ? "[[|" + added + "]]" : added)
+            + " return %s.body().text();",
+        By.MESSAGE);
+    reply(By.MESSAGE);
+    assertThat(migrates ? versions.migrate(false) : "").isEmpty();
+    var _ = versions.post("{}");
+    versions.cluster.pass(Duration.ofSeconds(5));
+
+    assertThat(versions.finish()).isEqualTo("yes");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.fermata.testkit.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.api.Copies;
 import dev.fermata.testkit.Run;
@@ -81,24 +80,12 @@ class RandomListenersTest {
     }
   }
 
-  /** An open bug. Like a {@code KnownBug}, which this module cannot use, it fails once fixed. */
-  @ParameterizedTest
-  @MethodSource("seedsOfBug1282")
-  void knownBugSeveralRewindsCanPauseItNeedlessly(int seed) {
-    assertThatThrownBy(() -> severalRewindsAmongMigrationsPauseNothing(seed))
-        .hasMessageContaining("It would get the message");
-  }
-
-  static IntStream seedsOfBug1282() {
-    return IntStream.of(7, 107, 150);
-  }
-
-  static IntStream otherSeeds() {
-    return seeds().filter(seed -> seedsOfBug1282().noneMatch(it -> it == seed));
+  static IntStream seedsOfSeveralRewinds() {
+    return IntStream.concat(IntStream.of(7, 107, 150), seeds()).distinct();
   }
 
   @ParameterizedTest
-  @MethodSource("otherSeeds")
+  @MethodSource("seedsOfSeveralRewinds")
   void severalRewindsAmongMigrationsPauseNothing(int seed) {
     var script = script(seed, false);
     var trial = new Trial(seed, script, tick -> tick % 3 == seed % 3, true);

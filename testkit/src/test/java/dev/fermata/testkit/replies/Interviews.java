@@ -59,6 +59,16 @@ final class Interviews {
         case "label" -> flow.label("approver", words[1]);
         case "sleep" -> flow.sleep(Duration.ofMinutes(Integer.parseInt(words[1])));
         case "hear" -> heard.add(words[1] + ": " + hear(flow, request.way(), inbox).text());
+        case "try" ->
+            flow.tryMatch(BUYER.next())
+                .ifPresent(it -> heard.add(words[1] + ": " + it.get(BUYER.next()).body().text()));
+        case "thank" -> {
+          for (var what : heard) {
+            flow.call(MAIL, new Text(what));
+          }
+        }
+        case "unwatch" -> watcher.cancel();
+        case "clock" -> flow.now();
         default -> {}
       }
     }

@@ -9,6 +9,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Races.Text;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,15 +74,48 @@ class PausedRacesTest {
     assertThat(run.isRunning()).isFalse();
   }
 
+  @Test
+  void soDoTuplesAfterAChangedQuestion() {
+    shop.answer(it -> it);
+    var run = startAndChangeThePrice("racesAfterAQuote", "");
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    cluster.put(Races.BIDS.at("bob"), new Text("bob"));
+    cluster.put(Races.BIDS.at("ann"), new Text("ann"));
+    run.waive();
+
+    assertThat(run.result(String.class)).isEqualTo("bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"message", "bob"})
+  void aNewInputPassesNoTupleThatARestartedTimerHoldsBack(String rival) {
+    cluster.put(PRICES, OLD);
+    var run = cluster.start("hearsBesideASleep", new Text(rival));
+    cluster.skip(PATIENCE.multipliedBy(2));
+    cluster.put(Races.BIDS.at("ann"), OLD);
+    changeThePrice();
+    if (rival.equals("message")) {
+      run.send(Races.BUYER, "1", OLD);
+    } else {
+      cluster.put(Races.BIDS.at(rival), OLD);
+    }
+
+    assertThat(run.result(String.class)).isEqualTo("ann " + rival);
+  }
+
   private Run startAndChangeThePrice(String type, String how) {
     cluster.stub(Races.MAIL, Text.class).answer(it -> it);
     cluster.put(PRICES, OLD);
     var run = cluster.start(type, new Text(how));
+    changeThePrice();
+    return run;
+  }
+
+  private void changeThePrice() {
     cluster.skip(ofMinutes(1));
     cluster.put(PRICES, new Text("new"));
     cluster.take(PRICES, OLD, 1);
     cluster.skip(ofMinutes(1));
-    return run;
   }
 
   /** The changed deed puts the replies in doubt too. */

@@ -63,6 +63,34 @@ final class Races {
     return bidders.first(1).getFirst();
   }
 
+  /** Nobody hears of its first sleep's end, so a new price starts that again. */
+  @Workflow
+  static String hearsBesideASleep(Flow flow, Text rival) {
+    flow.read(PRICES);
+    flow.spawn(branch -> branch.sleep(PATIENCE));
+    var racers =
+        flow.forkEach(
+            List.of(rival.text(), "ann"),
+            (branch, name) -> {
+              branch.await(name.equals("message") ? BUYER.next() : BIDS.at(name).take());
+              return name;
+            });
+    var watcher = flow.spawn(branch -> branch.read(BIDS.at("never")));
+    var order = String.join(" ", racers.first(2));
+    watcher.cancel();
+    return order;
+  }
+
+  /** A new price changes its question, and then pauses it while its race is open. */
+  @Workflow
+  static String racesAfterAQuote(Flow flow, Text unused) {
+    var price = flow.read(PRICES);
+    flow.call(QUOTE, price);
+    var bidders = flow.forkEach(List.of("ann", "bob"), (branch, it) -> branch.take(BIDS.at(it)));
+    flow.call(MAIL, price);
+    return bidders.first(1).getFirst().text();
+  }
+
   /** Nothing races its sleep. */
   @Workflow
   static void sleepsBeside(Flow flow, Text how) {

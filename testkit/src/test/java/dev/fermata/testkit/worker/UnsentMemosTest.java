@@ -2,44 +2,76 @@ package dev.fermata.testkit.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.CrashSuspects;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.sandbox.Sandbox;
+import dev.fermata.core.sandbox.SandboxServer;
 import dev.fermata.core.sandbox.Supervisor;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.memory.Scheduler;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A sandbox drains before the check, so a rewind can come between a drain and its append. */
+/** A sandbox drains before the check, and a lane after it. A rewind must keep the same of both. */
 class UnsentMemosTest implements Sandbox.Session {
-  private static final Intent MEMO = Intent.newBuilder().setKind(Intent.Kind.MEMO).build();
+  private static final ByteString NOTHING = ByteString.copyFromUtf8("{}");
+
+  private final SandboxServer server = new SandboxServer(Guard.NONE, LoadResult::of, 10_000);
 
   @Test
-  void aRewindCarriesNoMemoAboutCallsThatNeverLeft() {
+  void aRewindCarriesNoMemoAboutCallsThatNeverLeft() throws Program.Refused {
+    var program = Program.load(Program.pack(List.of(Reminder.class)));
+    var history = withAFiredTimerAndAMessage(program);
     var isolation = new Isolation(Guard.NONE, _ -> this, Long.MAX_VALUE);
     var supervisor = new Supervisor(isolation, new CrashSuspects(), new Scheduler(1).newLoop());
     supervisor.suspect("w");
-    var execution =
-        supervisor.supervise("w").open(Program.TRANSACTIONS, History.getDefaultInstance());
-    execution.prepare(0, () -> {});
+    var remote = supervisor.supervise("w").open(program, history);
+    remote.prepare(0, () -> {});
+    var local = Execution.resume(program, history);
+    local.run(0);
 
-    assertThat(execution.undrainedMemos()).containsExactly(MEMO);
+    assertThat(remote.undrainedMemos()).isNotEmpty().isEqualTo(local.undrainedMemos());
+    assertThat(remote.undrainedMemos()).noneMatch(Intent::getWithItsCalls);
+    var appended = Execution.resume(program, history);
+    appended.run(0);
+    assertThat(remote.drain().getIntentsList())
+        .anyMatch(Intent::getWithItsCalls)
+        .map(Intent::getRequest)
+        .containsExactlyInAnyOrderElementsOf(
+            appended.drain().getIntentsList().stream().map(Intent::getRequest).toList());
+  }
+
+  private static History withAFiredTimerAndAMessage(Program program) {
+    var history = History.newBuilder();
+    var start = history.getStartBuilder().setWorkflow("w").setType("remind").setInput(NOTHING);
+    start.setEncoding(Encoder.VERSION).setSecret(ByteString.copyFromUtf8("sixteen bytes..."));
+    var first = Execution.resume(program, history.build());
+    first.run(0);
+    var progress = first.drain();
+    for (var intent : progress.getIntentsList()) {
+      if (intent.getKind() == Intent.Kind.TIMER) {
+        history.addAnswersBuilder().setCall(intent.getCall()).setKind(Answer.Kind.TIMED_OUT);
+      }
+    }
+    var message = history.addAnswersBuilder().setCall(start.getSecret()).setBody(NOTHING);
+    message.getEnvelopeBuilder().setMailbox("buyer").setId("1");
+    return history.addAllFacts(progress.getFactsList()).build();
   }
 
   @Override
   public void ask(SandboxRequest request, Consumer<SandboxResponse> then) {
-    var response = SandboxResponse.newBuilder();
-    response
-        .getProgressBuilder()
-        .addIntents(MEMO)
-        .addIntents(MEMO.toBuilder().setWithItsCalls(true));
-    then.accept(response.build());
+    then.accept(server.serve(request));
   }
 
   @Override

@@ -30,14 +30,19 @@ final class Ambiguities {
     flow.sleep(Duration.ofMinutes(2));
   }
 
-  /** A new price changes its question, and then pauses it while its race is open. */
+  /** A new price pauses it while its race is open. */
   @Workflow
-  static String racesAfterAQuote(Flow flow, Text unused) {
-    var price = new Text("at " + flow.read(PRICES).cents());
-    flow.call(HOLD, price);
-    var bidders = flow.forkEach(List.of("ann", "bob"), (branch, it) -> branch.take(REPLIES.at(it)));
-    flow.call(MAIL, price);
-    return bidders.first(1).getFirst().text();
+  static String racesForTwoBids(Flow flow, Text unused) {
+    var bidders =
+        flow.forkEach(
+            List.of("ann", "bob"),
+            (branch, name) -> {
+              branch.take(REPLIES.at(name));
+              branch.take(REPLIES.at(name));
+              return name;
+            });
+    flow.call(MAIL, new Text("at " + flow.read(PRICES).cents()));
+    return bidders.first(1).getFirst();
   }
 
   /** Returns the question whose wait has got a reply. Its input is the key of their channel. */

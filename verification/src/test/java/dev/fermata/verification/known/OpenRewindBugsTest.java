@@ -11,6 +11,7 @@ import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.verification.known.Ambiguities.Price;
 import dev.fermata.verification.known.Ambiguities.Text;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OpenRewindBugsTest {
@@ -58,14 +59,14 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1365, failsWith = "the winner")
-  void aPauseDecidesNoRaceAfterAChangedQuestion() {
-    desk.answer(it -> it);
-    var run = start("racesAfterAQuote", "");
+  @KnownBug(number = 1403, failsWith = "the winner")
+  void threeEqualTuplesKeepTheirOrder() {
+    var run = start("racesForTwoBids", "");
     raiseThePrice();
     assertThat(run.paused().getReason()).isEqualTo("conflict");
-    cluster.put(REPLIES.at("bob"), new Text("bob"));
-    cluster.put(REPLIES.at("ann"), new Text("ann"));
+    for (var name : List.of("ann", "bob", "bob", "ann", "ann")) {
+      cluster.put(REPLIES.at(name), YES);
+    }
     run.waive();
 
     assertThat(run.result(String.class)).as("the winner").isEqualTo("bob");

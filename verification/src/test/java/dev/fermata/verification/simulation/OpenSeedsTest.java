@@ -11,18 +11,12 @@ import org.junit.jupiter.api.Test;
  * stories.
  */
 class OpenSeedsTest {
-  static final Set<Long> SEEDS = Set.of(797L, 1696L);
+  static final Set<Long> SEEDS = Set.of(1696L);
 
   @Test
   @KnownBug(number = 1318, failsWith = "must also hear from every other member")
   void aGroupNamesTheLostNodeThatItWaitsFor() {
     assertPasses(1696);
-  }
-
-  @Test
-  @KnownBug(number = 1166, failsWith = "came as")
-  void aNewMessagePassesNoOldTuple() {
-    assertPasses(797);
   }
 
   private static void assertPasses(long seed) {

@@ -126,6 +126,10 @@ final class Chronicle {
     falseClaims.forEach(record::addFalseClaims);
   }
 
+  boolean hasRewinds() {
+    return status.getRewinds() > 0;
+  }
+
   void addReportTo(History.Builder history) {
     if (status.hasReport()) {
       history.setReport(status.getReport());

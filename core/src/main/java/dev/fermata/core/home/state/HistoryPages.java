@@ -85,6 +85,8 @@ public final class HistoryPages {
       WorkflowState workflow, long from, long until, History.Builder page) {
     page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
     workflow.chronicle().addReportTo(page);
+    page.setMayHaveOlderRewinds(
+        !workflow.start().getKeepsTranscript() && workflow.chronicle().hasRewinds());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 

@@ -188,17 +188,23 @@ final class SnapshotReader {
    * taken too long.
    */
   void afterHolds(Pattern pattern, Runnable then) {
+    start(space.holds.lastNumber(), onceUnheld(pattern, then), then);
+  }
+
+  /** Calls back once the pattern's tuples show every commit that was acknowledged before. */
+  void afterEarlierCommits(Pattern pattern, Runnable then, Runnable heldUp) {
+    startOnceConfirmed(onceUnheld(pattern, then), heldUp);
+  }
+
+  private Attempt onceUnheld(Pattern pattern, Runnable then) {
     var query = Query.newBuilder().setPattern(pattern).build();
-    start(
-        space.holds.lastNumber(),
-        mark -> {
-          long awaited = space.holds.youngestOverlapping(query, mark);
-          if (awaited == 0) {
-            then.run();
-          }
-          return awaited;
-        },
-        then);
+    return mark -> {
+      long awaited = space.holds.youngestOverlapping(query, mark);
+      if (awaited == 0) {
+        then.run();
+      }
+      return awaited;
+    };
   }
 
   boolean hasWaiting() {

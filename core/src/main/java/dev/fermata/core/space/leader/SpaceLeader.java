@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
@@ -222,6 +223,12 @@ public final class SpaceLeader {
     var find = request.getFind();
     Consumer<Found> answer = it -> send(find, it, reply);
     var channel = find.getPattern().getChannel();
+    if (find.getLinearizable()) {
+      var heldUp = SpaceResponse.newBuilder().setChecked(Checked.newBuilder().setHeldUp(true));
+      snapshotReader.afterEarlierCommits(
+          find.getPattern(), () -> findLate(request, reply), () -> reply.accept(heldUp.build()));
+      return;
+    }
     if (!find.getAfter().isEmpty()
         || !space.holds.isHeld(channel)
         || inDoubtResolver.isStuck(channel)) {
@@ -233,14 +240,16 @@ public final class SpaceLeader {
       answer.accept(ample);
       return;
     }
-    // The channel may grow during the wait, so the indexer is asked again.
-    snapshotReader.afterHolds(
-        find.getPattern(),
-        () ->
-            indexer.whenReadyFor(
-                request,
-                () -> answer.accept(finder.find(find)),
-                why -> reply.accept(refusal(request, why))));
+    snapshotReader.afterHolds(find.getPattern(), () -> findLate(request, reply));
+  }
+
+  /** The channel may have grown during a wait, so the indexer is asked again. */
+  private void findLate(SpaceRequest request, Consumer<SpaceResponse> reply) {
+    var find = request.getFind();
+    indexer.whenReadyFor(
+        request,
+        () -> send(find, finder.find(find), reply),
+        why -> reply.accept(refusal(request, why)));
   }
 
   /** No claim checks a refusal as reserved, so it must not rest on a deposed leader's word. */

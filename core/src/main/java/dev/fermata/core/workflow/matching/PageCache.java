@@ -15,10 +15,12 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -100,6 +102,10 @@ public final class PageCache {
   /** For each channel with tickets, the version of its first page. */
   private final Map<ChannelId, Long> versions = new HashMap<>(0);
 
+  /** The patterns whose cursors began with a linearizable read. */
+  private final Set<Pattern> linearizable = new HashSet<>(0);
+
+  private boolean readsLinearizably;
   private long bytes;
   private boolean allowsGuesses = true;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
@@ -215,6 +221,11 @@ public final class PageCache {
     allowsGuesses = allowed;
   }
 
+  /** An ordinary page can lack an acknowledged commit, which only the check of a claim finds. */
+  public void readLinearizably(boolean isNeeded) {
+    readsLinearizably = isNeeded && !readOnly;
+  }
+
   /** Says which tuples a take of a pattern is to try before those that a shard offers it. */
   public void prefer(Function<Pattern, List<ByteString>> tuples) {
     preferred = tuples;
@@ -228,6 +239,7 @@ public final class PageCache {
 
   public void forget(Pattern pattern) {
     cursors.remove(pattern);
+    linearizable.remove(pattern);
   }
 
   public void forget() {
@@ -236,6 +248,7 @@ public final class PageCache {
       totals = new HashMap<>();
     }
     versions.clear();
+    linearizable.clear();
     cursorsOfFree.clear();
     censuses.clear();
     reserved.clear();
@@ -323,7 +336,7 @@ public final class PageCache {
         return found;
       }
     }
-    var cursor = cursors.computeIfAbsent(pattern, _ -> new Cursor());
+    var cursor = cursorOf(pattern);
     if (freeOnly && (!cursor.ended || cursor.steered)) {
       cursor = cursorsOfFree.computeIfAbsent(pattern, _ -> new Cursor());
     }
@@ -346,7 +359,7 @@ public final class PageCache {
   Candidates gatherAll(Fit.Filter filter, Predicate<ByteString> fits, Withheld withheld)
       throws PageWanted {
     var coarse = filter.coarse();
-    var cursor = cursors.computeIfAbsent(coarse, _ -> new Cursor());
+    var cursor = cursorOf(coarse);
     if (cursor.steered) {
       cursor = new Cursor();
       cursors.put(coarse, cursor);
@@ -376,6 +389,14 @@ public final class PageCache {
         });
     found.scope = scope.build();
     return found;
+  }
+
+  private Cursor cursorOf(Pattern pattern) {
+    if (readsLinearizably && linearizable.add(pattern)) {
+      cursors.remove(pattern);
+      cursorsOfFree.remove(pattern);
+    }
+    return cursors.computeIfAbsent(pattern, _ -> new Cursor());
   }
 
   private void scan(
@@ -420,7 +441,10 @@ public final class PageCache {
   }
 
   private Find.Builder findOf(Pattern pattern) {
-    return Find.newBuilder().setPattern(pattern).setWorkflow(workflow);
+    return Find.newBuilder()
+        .setPattern(pattern)
+        .setWorkflow(workflow)
+        .setLinearizable(readsLinearizably);
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {

@@ -2,6 +2,7 @@ package dev.fermata.core.space.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -9,6 +10,7 @@ import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.Space;
 import java.util.ArrayList;
@@ -61,6 +63,23 @@ class DecidedHoldsTest implements SpaceLeader.Host {
     confirmAll();
 
     assertThat(counts).containsExactly(0L);
+  }
+
+  @Test
+  void aLinearizableFindNeedsAConfirmationAndPassesNoHold() {
+    var responses = new ArrayList<SpaceResponse>();
+    var find = Find.newBuilder().setPattern(Messages.pattern("n/k", "*")).setLinearizable(true);
+    var request = SpaceRequest.newBuilder().setFind(find).build();
+    leader.serve(request, 0, responses::add);
+    hold(1, 1);
+    leader.serve(request, 0, responses::add);
+    assertThat(responses).isEmpty();
+
+    confirmAll();
+    rig.loop.runFor(60_000);
+
+    assertThat(responses).extracting(SpaceResponse::hasFound).containsExactly(true, false);
+    assertThat(responses.getLast().getChecked().getHeldUp()).isTrue();
   }
 
   @Override

@@ -1,0 +1,84 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.MigrationBaseline;
+import dev.fermata.core.schema.MigrationQuestion;
+import dev.fermata.core.schema.SelfReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Compares the labels and the progress of two programs, since somebody may reply to those. Wherever
+ * a reply can have come, the new one must show what the old one has. It may add labels of other
+ * names, and a progress if there was none, since nobody can have replied to those.
+ */
+final class ShownReports {
+  /** Stands for the event of the reply that the workflow waits for. */
+  static final long NEXT_REPLY = -1;
+
+  private static final String PROGRESS = "";
+
+  private final Execution execution;
+  private final MigrationBaseline old;
+  private final boolean isOld;
+  private final Set<String> names;
+  private final Map<Long, Long> atReplies = new TreeMap<>();
+  private final Map<String, Long> atHome;
+  private boolean hasShownThat;
+
+  ShownReports(Execution execution, MigrationQuestion migration) {
+    this.execution = execution;
+    old = migration.getBaseline();
+    isOld = migration.getBaselineOnly();
+    names = new TreeSet<>(old.getReportNamesList());
+    atHome = byName(migration.getHistory().getReport());
+    hasShownThat = atHome.isEmpty();
+    execution.interpreter().reporter().afterAChange =
+        () -> hasShownThat = hasShownThat || present().entrySet().containsAll(atHome.entrySet());
+  }
+
+  void noteReply(long event) {
+    var present = present();
+    if (isOld) {
+      names.addAll(present.keySet());
+    }
+    present.keySet().retainAll(names);
+    atReplies.put(event, present.values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  void addTo(MigrationBaseline.Builder baseline) {
+    baseline.putAllReportsAtReplies(atReplies).addAllReportNames(names);
+    baseline.setLacksShownReport(baseline.getReplayed() && !hasShownThat);
+  }
+
+  /** Whether a reply that has come, or is awaited, would count for another report. */
+  boolean differAtAReply() {
+    return atReplies.entrySet().stream()
+        .anyMatch(
+            it -> old.getReportsAtRepliesOrDefault(it.getKey(), it.getValue()) != it.getValue());
+  }
+
+  /** Whether the new program has never shown what the home shows now. */
+  boolean lackThePresentOne() {
+    return !hasShownThat && !old.getLacksShownReport();
+  }
+
+  private Map<String, Long> present() {
+    return byName(execution.interpreter().reporter().report());
+  }
+
+  private static Map<String, Long> byName(SelfReport report) {
+    var hashes = new HashMap<String, Long>();
+    for (var label : report.getLabelsList()) {
+      var text = ByteString.copyFromUtf8(label.getName() + "=" + label.getValue());
+      hashes.merge(label.getName(), Keys.hash(text), Long::sum);
+    }
+    if (!report.getProgress().isEmpty()) {
+      hashes.put(PROGRESS, Keys.hash(report.getProgress()));
+    }
+    return hashes;
+  }
+}
