@@ -9,7 +9,7 @@
 **Fix.** `Rivals` sees all namespaces. The controller now renews the later consumers' revisions, before its first run and in their own namespaces. Namespaces are read from the last to the first, so whoever sees such a revision also sees its cause.
 A consumer whose grant is revoked no longer comes before others.
 
-One window is left, by reading: two lanes that both believe they run the triggers, while the later consumer and then the earlier one are defined within a single look of one of them.
+That left two windows: [1430](1430-failover-hides-a-rival.md) and [1431](1431-short-revocation-lets-two-consumers-act.md).
 
 **Test.** `GrantRacesTest.consumersOfTwoNamespacesDoNotBothActOnATuple`. The simulation's triggers are in one namespace.
 

@@ -1,6 +1,7 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
@@ -8,7 +9,6 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -91,25 +91,26 @@ final class Directory {
     return null;
   }
 
-  /** Namespaces are read from the last to the first, which {@link Rivals} relies on. */
+  /** All namespaces are read at one snapshot, which {@link Rivals} relies on. */
   static void findAll(Session session, Consumer<List<Entry>> then) {
-    var namespaces = new ArrayList<>(List.of(Namespace.DEFAULT));
+    var namespaces = new ArrayDeque<>(List.of(Namespace.DEFAULT));
     session
         .in(Namespace.INTERNAL)
-        .scan(
-            List.of(Query.newBuilder().setPattern(Patterns.any(CHANNEL)).build()),
-            Triggers.MAX_TRIGGERS,
+        .scanAt(
+            null,
+            Query.newBuilder().setPattern(Patterns.any(CHANNEL)).build(),
             row ->
                 namespaces.add(
                     Namespace.named(JsonObject.of(Json.parse(row.getTuple())).text("namespace"))),
-            () -> {
-              namespaces.sort(Comparator.comparing(Namespace::name).reversed());
-              findIn(new ArrayDeque<>(namespaces), session, new ArrayList<>(), then);
-            });
+            snapshot -> findIn(namespaces, snapshot, session, new ArrayList<>(), then));
   }
 
   private static void findIn(
-      Queue<Namespace> namespaces, Session session, List<Entry> found, Consumer<List<Entry>> then) {
+      Queue<Namespace> namespaces,
+      Position snapshot,
+      Session session,
+      List<Entry> found,
+      Consumer<List<Entry>> then) {
     var namespace = namespaces.poll();
     if (namespace == null) {
       then.accept(found);
@@ -117,15 +118,15 @@ final class Directory {
     }
     session
         .in(namespace)
-        .scan(
-            List.of(Definition.queryAll()),
-            Triggers.MAX_TRIGGERS,
+        .scanAt(
+            snapshot,
+            Definition.queryAll(),
             row -> {
               Definition.parse(row.getTuple())
                   .filter(it -> Triggers.isName(it.name()))
                   .ifPresent(it -> found.add(new Entry(namespace, it)));
               return found.size() < MAX_FOUND;
             },
-            () -> findIn(namespaces, session, found, then));
+            _ -> findIn(namespaces, snapshot, session, found, then));
   }
 }

@@ -22,11 +22,15 @@ import org.jspecify.annotations.Nullable;
  * so no copy of a tuple may have runs of two.
  *
  * <ol>
- *   <li>A tuple that several active consumers match belongs to the first by namespace and name.
+ *   <li>A tuple that several active consumers match belongs to the first that has its grant, by
+ *       namespace and name.
  *   <li>A copy for which one has a run stays with that one, however the definitions change.
- *   <li>Before its first run, a consumer gives new revisions to those after it, which ends their
- *       rounds.
+ *   <li>Before it first takes what another matches, a consumer <em>overtakes</em> that one: it
+ *       gives it a new revision, which ends its rounds.
  * </ol>
+ *
+ * <p>Invariant: two revisions that are in force never both take such tuples. The {@link Directory}
+ * is read at one snapshot, so the younger knows of the older, and gives way or ends it.
  */
 final class Rivals {
   /** A consumer, as the latest look at the definitions has shown it. */
@@ -74,7 +78,7 @@ final class Rivals {
   /** By name, the revisions that have no run for this consumer's tuples, and can get none. */
   private final Map<String, String> harmless = new HashMap<>();
 
-  /** The later consumers that know of this one. */
+  /** Those whose revisions are younger than this one's. */
   private final Set<String> overtaken = new HashSet<>();
 
   Rivals(String name, Session session, Supplier<List<Rival>> all) {
@@ -103,11 +107,6 @@ final class Rivals {
     readEach(unread, source, new Claimed(), then);
   }
 
-  /** The later consumers take this one's tuples while it lacks its grant. */
-  void giveWay() {
-    overtaken.clear();
-  }
-
   /** It is negative for one that comes before this consumer. */
   private int orderOf(Rival rival) {
     int order = rival.namespace().name().compareTo(session.namespace().name());
@@ -134,11 +133,10 @@ final class Rivals {
             claimed.sources.add(rival.source());
             next.run();
           };
-      sessionOf(rival).ifGranted(rival.source(), giveWay, _ -> next.run());
+      sessionOf(rival).ifGranted(rival.source(), giveWay, _ -> overtake(rival, next));
     }
   }
 
-  /** Ends any round of a later consumer that began without knowing of this one. */
   private void overtake(Rival rival, Runnable then) {
     if (overtaken.contains(rival.storedName())) {
       then.run();

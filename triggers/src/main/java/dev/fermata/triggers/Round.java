@@ -110,7 +110,6 @@ final class Round {
         source,
         plan,
         why -> {
-          rivals.giveWay();
           report(why);
           finish(pollMillis());
         });

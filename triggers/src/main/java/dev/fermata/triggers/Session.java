@@ -4,6 +4,7 @@ import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
@@ -29,6 +30,8 @@ record Session(
     Namespace namespace,
     Namespace owner,
     Consumer<String> failed) {
+  private static final int MAX_PAGE_ROWS = 1_000;
+
   Session(ClientService client, Loop loop, Namespace namespace, Consumer<String> failed) {
     this(client, loop, namespace, namespace, failed);
   }
@@ -88,8 +91,36 @@ record Session(
         });
   }
 
+  /**
+   * Visits the rows of one of its own channels at one snapshot, and calls back with that.
+   *
+   * @param snapshot null for a new one
+   */
+  void scanAt(
+      @Nullable Position snapshot, Query query, Predicate<Row> visitor, Consumer<Position> then) {
+    var stored = List.of(stored(query));
+    scanFrom(
+        snapshot == null ? null : Snapshots.firstPageAt(snapshot, stored), stored, visitor, then);
+  }
+
+  private void scanFrom(
+      @Nullable String cursor,
+      List<Query> stored,
+      Predicate<Row> visitor,
+      Consumer<Position> then) {
+    Consumer<Snapshots.Reading> visit =
+        page -> {
+          if (page.results().getFirst().stream().allMatch(visitor) && page.next() != null) {
+            scanFrom(page.next(), stored, visitor, then);
+          } else {
+            then.accept(page.position());
+          }
+        };
+    client.read(namespace, stored, MAX_PAGE_ROWS, cursor, whenDone(visit));
+  }
+
   static int nextPageRows(int pageRows) {
-    return Math.min(2 * pageRows, 1_000);
+    return Math.min(2 * pageRows, MAX_PAGE_ROWS);
   }
 
   /** Each page has a snapshot of its own, since a large channel takes longer than one is kept. */

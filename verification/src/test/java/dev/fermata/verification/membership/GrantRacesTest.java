@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,8 @@ class GrantRacesTest {
   private static final ByteString PUT =
       json("{'put': [{%s, 'key': 'a', 'tuple': {'seconds': 0}}]}");
   private static final ByteString TAKE = json("{'take': [{%s, 'key': 'a'}]}");
+  private static final Json CONSUMER =
+      Json.parse(json("{'kind': 'consumer', 'type': 'errand', %s}"));
 
   private final Region.Outside outside = new Region.Outside();
   private final Region region = Region.archived(1, outside, _ -> {});
@@ -239,6 +242,77 @@ class GrantRacesTest {
 
     assertThat(outside.posts.stream().filter(it -> it.once()).map(it -> it.baseUrl()))
         .containsExactly("http://bank", "http://own");
+  }
+
+  /** The old leader wakes in the middle of a look at the definitions, and runs what it finds. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5, 7, 9, 11})
+  void norDoTheyIfBothAreDefinedDuringAFailover(int requestsBeforeIt) {
+    deploy();
+    change(false);
+    changeForDefault(false);
+    var idle = Json.parse(json("{'kind': 'expiry', 'channel': 'offers', 'field': 'until'}"));
+    region.<Json>done(then -> triggers().define("idle", idle, then));
+    fleet.scheduler.runFor(2_999 - fleet.scheduler.millis() % 1_000); // It looks each second.
+    var node = fleet.overview().shards().get(shardOfDefinitions()).leader();
+    var requests = new AtomicInteger();
+    fleet.dropped =
+        (_, packet) -> packet.hasIncrement() && requests.incrementAndGet() >= requestsBeforeIt;
+    fleet.scheduler.runUntil(() -> requests.get() >= requestsBeforeIt, 60_000);
+    long pausedAt = fleet.scheduler.millis();
+    fleet.cutOff.add(node);
+    fleet.node(node).loops().forEach(MemoryLoop::pause);
+    fleet.dropped = (_, _) -> false;
+
+    var other = node.equals("n1") ? "n2" : "n1";
+    var triggers = fleet.node(other).lane(0).triggers();
+    region.<Json>done(then -> triggers.in(SHOP).define("c", CONSUMER, then));
+    transact(other, "slow", json("{'put': [{%s, 'key': 'a', 'tuple': {'seconds': 30}}]}"));
+    fleet.awaitThat("the later one has acted", () -> onceDeeds() == 1);
+    region.<Json>done(then -> triggers.define("c", CONSUMER, then));
+    long stood = fleet.scheduler.millis() - pausedAt;
+    fleet.cutOff.clear();
+    fleet.node(node).loops().forEach(loop -> loop.wakeAfter(stood));
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(onceDeeds()).isOne();
+  }
+
+  /** Only the later consumer sees that the grant is gone, and its rounds are slow to commit. */
+  @Test
+  void norIfTheEarlierOneLosesItsGrantBetweenTwoRounds() {
+    deploy();
+    change(false);
+    changeForDefault(false);
+    region.<Json>done(then -> triggers().define("c", CONSUMER, then));
+    region.<Json>done(then -> triggers().in(Namespace.DEFAULT).define("c", CONSUMER, then));
+    var round = SHOP.stored("fermata.triggers#");
+    for (int tuples = 1; tuples <= 30; tuples++) {
+      fleet.scheduler.runFor(3_000 + 37 * tuples);
+      fleet.dropped = (_, packet) -> packet.toByteString().toStringUtf8().contains(round);
+      changeForDefault(true);
+      transact("n1", "t" + tuples, json("{'put': [{%s, 'key': 'a', 'tuple': {'seconds': 5}}]}"));
+      fleet.scheduler.runFor(100);
+      changeForDefault(false);
+      fleet.scheduler.runFor(1_500);
+      fleet.dropped = (_, _) -> false;
+      fleet.scheduler.runFor(8_000);
+
+      assertThat(onceDeeds()).isEqualTo(tuples);
+    }
+  }
+
+  private long onceDeeds() {
+    return outside.posts.stream().filter(it -> it.once()).count();
+  }
+
+  private int shardOfDefinitions() {
+    return ((Outcome.Done<Integer>) clients("n1").shardOf("")).value();
+  }
+
+  private void changeForDefault(boolean revoke) {
+    var grant = new Grant(BINS, Namespace.DEFAULT, ALL.rights());
+    region.<Grant>done(then -> region.admin().grant(grant, revoke, Stamps.NONE, then));
   }
 
   @Test
