@@ -9,6 +9,6 @@
 
 **Test.** `ParticipantIT`, with `templated` and `matching`.
 
-**What it cannot see.** Spring calls nothing that can be overridden for a template that is `NESTED`. A manager that is no bean, or whose class is final, is not replaced.
+**What followed.** It missed [some joins](1432-joins-that-the-starter-missed.md), and caused [1620](1620-refusal-leaves-a-transaction-open.md) and [1621](1621-manager-loses-final-fields.md).
 
 **Cost.** A reflective call for each method of the manager.

@@ -1,21 +1,17 @@
 package dev.fermata.spring;
 
-import static org.springframework.transaction.TransactionDefinition.ISOLATION_DEFAULT;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_MANDATORY;
-import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NESTED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_SUPPORTS;
 
 import dev.fermata.spring.Operations.Handler;
-import java.lang.reflect.Method;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.annotation.BeanFactoryAnnotationUtils;
 import org.springframework.core.annotation.MergedAnnotations;
@@ -26,11 +22,11 @@ import org.springframework.transaction.TransactionManager;
 import org.springframework.transaction.annotation.AnnotationTransactionAttributeSource;
 import org.springframework.transaction.interceptor.NoRollbackRuleAttribute;
 import org.springframework.transaction.interceptor.RuleBasedTransactionAttribute;
-import org.springframework.transaction.interceptor.TransactionAspectSupport;
 import org.springframework.transaction.interceptor.TransactionAttribute;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
 
 /**
  * Refuses what a participant asks of Spring and a prepared transaction cannot give. What its method
@@ -53,9 +49,6 @@ final class Declarations {
   /** The hooks of these libraries only give back what they have borrowed. */
   private static final List<String> TIDYING_PACKAGES =
       List.of("org.springframework.jdbc.datasource", "org.mybatis.spring");
-
-  /** That of the participant which this thread is running. */
-  private static final ThreadLocal<@Nullable Connection> CONNECTION = new ThreadLocal<>();
 
   private Declarations() {}
 
@@ -94,29 +87,6 @@ final class Declarations {
     return declared;
   }
 
-  /**
-   * Spring ignores the isolation of a method that joins a transaction. Its managers can refuse
-   * that, but only for the whole application, so this looks at what each call of a bean declares.
-   */
-  static void watchCalledBeans(ListableBeanFactory beans) {
-    for (var interceptor : beans.getBeansOfType(TransactionAspectSupport.class).values()) {
-      var attributes = interceptor.getTransactionAttributeSource();
-      if (attributes != null) {
-        interceptor.setTransactionAttributeSource(
-            (method, type) -> checked(method, attributes.getTransactionAttribute(method, type)));
-      }
-    }
-  }
-
-  static void enforceDuring(Connection connection, Runnable participant) {
-    CONNECTION.set(connection);
-    try {
-      participant.run();
-    } finally {
-      CONNECTION.remove();
-    }
-  }
-
   /** The outcome comes later, perhaps to another process, where no such hook could hear of it. */
   static void refuseHooks() {
     for (var hook : TransactionSynchronizationManager.getSynchronizations()) {
@@ -148,41 +118,36 @@ final class Declarations {
         name != null && !name.isEmpty()
             ? BeanFactoryAnnotationUtils.qualifiedBeanOfType(beans, TransactionManager.class, name)
             : beans.getBeanProvider(TransactionManager.class).getIfUnique();
+    return manager == null || manages(manager, source);
+  }
+
+  /**
+   * The application's manager of this source, or else a plain one. Throws if it cannot be obeyed.
+   */
+  static DataSourceTransactionManager managerOf(DataSource source, ListableBeanFactory beans) {
+    var all = beans.getBeanProvider(TransactionManager.class);
+    var manager =
+        Stream.concat(Stream.ofNullable(all.getIfUnique()), all.stream())
+            .filter(it -> manages(it, source))
+            .map(it -> Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(it), it))
+            .map(DataSourceTransactionManager.class::cast)
+            .findFirst()
+            .orElseGet(() -> new DataSourceTransactionManager(source));
+    for (var method : ReflectionUtils.getAllDeclaredMethods(ClassUtils.getUserClass(manager))) {
+      var type = method.getDeclaringClass();
+      Operations.require(
+          !method.getName().equals("doCommit")
+              || type.isAssignableFrom(DataSourceTransactionManager.class),
+          type.getSimpleName() + "." + method.getName(),
+          "cannot run for a participant, which commits later. Use prepareForCommit, or flow.callAfterCommit");
+    }
+    return manager;
+  }
+
+  private static boolean manages(TransactionManager manager, DataSource source) {
     // A manager looks through a proxy of its source.
     var managed = new DataSourceTransactionManager(source).getResourceFactory();
-    return manager == null
-        || (manager instanceof DataSourceTransactionManager jdbc
-            && jdbc.getResourceFactory().equals(managed));
-  }
-
-  private static @Nullable TransactionAttribute checked(
-      Method method, @Nullable TransactionAttribute declared) {
-    if (declared != null) {
-      refuseStricter(ClassUtils.getQualifiedMethodName(method), declared);
-    }
-    return declared;
-  }
-
-  /** Throws if this would join a participant's transaction, and get less than it declares. */
-  static void refuseStricter(String called, TransactionDefinition declared) {
-    var connection = CONNECTION.get();
-    int propagation = declared.getPropagationBehavior();
-    if (connection != null
-        && declared.getIsolationLevel() != ISOLATION_DEFAULT
-        && (JOINING.contains(propagation) || propagation == PROPAGATION_NESTED)
-        && declared.getIsolationLevel() > isolationInForce(connection)) {
-      throw refusal(
-          "calls %s, which declares a stricter isolation. Declare that on the participant too"
-              .formatted(called));
-    }
-  }
-
-  private static int isolationInForce(Connection connection) {
-    var declared = TransactionSynchronizationManager.getCurrentTransactionIsolationLevel();
-    try {
-      return declared != null ? declared : connection.getTransactionIsolation();
-    } catch (SQLException e) {
-      throw new IllegalStateException("Cannot read the transaction's isolation.", e);
-    }
+    return manager instanceof DataSourceTransactionManager jdbc
+        && jdbc.getResourceFactory().equals(managed);
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionSystemException;
 
@@ -44,7 +45,7 @@ final class PreparedTransactions {
   /** A crowd of prepares gets only half of the reserved connections. */
   private final Semaphore asking = new Semaphore(ReservedConnections.POOL_SIZE / 2, true);
 
-  private final DataSource source;
+  private final DataSourceTransactionManager manager;
   private final ReservedConnections reserved;
   private final FermataProperties.Participants settings;
   private final Map<Handler, TransactionDefinition> declared = new HashMap<>();
@@ -66,8 +67,7 @@ final class PreparedTransactions {
     for (var participant : participants) {
       declared.put(participant, Declarations.of(participant, source, beans));
     }
-    Declarations.watchCalledBeans(beans);
-    this.source = source;
+    manager = Declarations.managerOf(source, beans);
     this.settings = settings;
     preparing = new Semaphore(settings.maxConcurrent(), true);
     reserved = ReservedConnections.beside(source, beans);
@@ -84,7 +84,7 @@ final class PreparedTransactions {
       throw new BusyException("Others are preparing.");
     }
     try {
-      new PreparingManager(source, call, found.place)
+      new PreparingManager(manager, call, found.place)
           .prepare(
               Objects.requireNonNull(declared.get(participant)),
               settings.lockTimeout(),

@@ -1,5 +1,7 @@
 package dev.fermata.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
@@ -7,16 +9,21 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
-import javax.sql.DataSource;
+import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DataSourceUtils;
+import org.springframework.jdbc.datasource.JdbcTransactionObjectSupport;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.util.ReflectionUtils;
 
 /**
  * Runs one attempt at a prepare, as a Spring transaction whose commit is {@code PREPARE
- * TRANSACTION}. So Spring itself applies what the method declares.
+ * TRANSACTION}. So Spring itself applies what the method declares, and the settings of the
+ * application's manager.
  */
 final class PreparingManager extends DataSourceTransactionManager {
   private static final long serialVersionUID = 1;
@@ -35,14 +42,18 @@ final class PreparingManager extends DataSourceTransactionManager {
           + NOT_YOURS_TO_END
           + "')";
 
+  private final DataSourceTransactionManager applications;
   private final transient ServiceCall call;
   private final transient Votes.Place place;
 
-  PreparingManager(DataSource source, ServiceCall call, Votes.Place place) {
-    super(source);
+  PreparingManager(DataSourceTransactionManager applications, ServiceCall call, Votes.Place place) {
+    super(requireNonNull(applications.getDataSource()));
+    this.applications = applications;
     this.call = call;
     this.place = place;
     setRollbackOnCommitFailure(true);
+    setDefaultTimeout(applications.getDefaultTimeout());
+    setTransactionExecutionListeners(applications.getTransactionExecutionListeners());
   }
 
   void prepare(TransactionDefinition declared, Duration lockTimeout, Consumer<Connection> method) {
@@ -51,8 +62,49 @@ final class PreparingManager extends DataSourceTransactionManager {
             status -> {
               var connection = DataSourceUtils.getConnection(obtainDataSource());
               begin(new Session(connection), declared, lockTimeout);
-              Declarations.enforceDuring(connection, () -> method.accept(lent(connection)));
+              method.accept(lent(connection));
             });
+  }
+
+  @Override
+  protected void doBegin(Object transaction, TransactionDefinition declared) {
+    delegate("doBegin", transaction, declared);
+    var begun = ((JdbcTransactionObjectSupport) transaction).getConnectionHolder();
+    bind(
+        transaction, new ParticipantTransaction(begun.getConnection(), determineTimeout(declared)));
+  }
+
+  @Override
+  protected void prepareForCommit(DefaultTransactionStatus status) {
+    delegate("prepareForCommit", status);
+  }
+
+  @Override
+  protected void doRollback(DefaultTransactionStatus status) {
+    delegate("doRollback", status);
+  }
+
+  @Override
+  protected void doCleanupAfterCompletion(Object transaction) {
+    var ended = ((JdbcTransactionObjectSupport) transaction).getConnectionHolder();
+    bind(transaction, new ConnectionHolder(ended.getConnection()));
+    delegate("doCleanupAfterCompletion", transaction);
+  }
+
+  private void bind(Object transaction, ConnectionHolder holder) {
+    ((JdbcTransactionObjectSupport) transaction).setConnectionHolder(holder);
+    TransactionSynchronizationManager.unbindResource(obtainDataSource());
+    TransactionSynchronizationManager.bindResource(obtainDataSource(), holder);
+  }
+
+  /** Leaves a protected step to the application's manager, which may override it. */
+  private void delegate(String step, Object... arguments) {
+    var method =
+        requireNonNull(
+            ReflectionUtils.findMethod(
+                AbstractPlatformTransactionManager.class, step, (Class<?>[]) null));
+    method.setAccessible(true);
+    ReflectionUtils.invokeMethod(method, applications, arguments);
   }
 
   private void begin(Session session, TransactionDefinition declared, Duration lockTimeout) {
@@ -73,6 +125,7 @@ final class PreparingManager extends DataSourceTransactionManager {
 
   @Override
   protected void doCommit(DefaultTransactionStatus status) {
+    requireNonNull(ParticipantTransaction.seenBy(this)).repeatRefusal();
     Declarations.refuseHooks();
     if (call.isDeferred()) {
       throw Declarations.refusal("calls answerLater, but its return is its yes");

@@ -19,6 +19,7 @@ import org.springframework.resilience.annotation.Retryable;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.support.DefaultTransactionStatus;
 
 /** A participant that declares what a prepared transaction cannot give stops the start. */
 class DeclarationsTest {
@@ -100,15 +101,39 @@ class DeclarationsTest {
   @ParameterizedTest
   @MethodSource("mistakes")
   void theMistakeIsNamed(Class<?> bean, String advice) {
-    var application =
-        new SpringApplicationBuilder(Application.class, bean)
-            .properties("server.port=0", "server.address=127.0.0.1", "spring.sql.init.mode=never")
-            .properties("spring.main.banner-mode=off", "logging.level.root=off")
-            .properties("fermata.services.allow-unauthenticated=true");
-
-    assertThatThrownBy(() -> application.run().close())
+    assertThatThrownBy(() -> start(Application.class, bean))
         .rootCause()
         .hasMessageContainingAll(bean.getSimpleName() + ".debit", advice);
+  }
+
+  @FermataService(name = "ledger")
+  static class Announced {
+    static class Announcer extends DataSourceTransactionManager {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      protected void doCommit(DefaultTransactionStatus status) {
+        super.doCommit(status);
+        logger.info("committed");
+      }
+    }
+
+    @Bean
+    static Announcer manager(DataSource source) {
+      var manager = new Announcer();
+      manager.setDataSource(source);
+      return manager;
+    }
+
+    @FermataParticipant
+    void debit(Debit debit) {}
+  }
+
+  @Test
+  void aManagerWithACommitOfItsOwnIsRefused() {
+    assertThatThrownBy(() -> start(Application.class, Announced.class))
+        .rootCause()
+        .hasMessageContaining("Announcer.doCommit");
   }
 
   @Test
@@ -120,5 +145,14 @@ class DeclarationsTest {
       assertThatThrownBy(() -> check.customize(new WebServerFactory() {}))
           .hasMessageContaining("needs Tomcat");
     }
+  }
+
+  private static void start(Class<?>... beans) {
+    new SpringApplicationBuilder(beans)
+        .properties("server.port=0", "server.address=127.0.0.1", "spring.sql.init.mode=never")
+        .properties("spring.main.banner-mode=off", "logging.level.root=off")
+        .properties("fermata.services.allow-unauthenticated=true")
+        .run()
+        .close();
   }
 }

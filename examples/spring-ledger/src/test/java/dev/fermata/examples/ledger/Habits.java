@@ -4,11 +4,15 @@ import dev.fermata.examples.ledger.Sales.Debit;
 import dev.fermata.spring.FermataParticipant;
 import dev.fermata.spring.FermataService;
 import dev.fermata.spring.ServiceCall;
+import java.util.List;
+import java.util.Objects;
+import javax.sql.DataSource;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.stereotype.Component;
 import org.springframework.transaction.annotation.Isolation;
+import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.event.TransactionalEventListener;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -26,6 +30,9 @@ class Habits {
     @Transactional(isolation = Isolation.SERIALIZABLE)
     void check() {}
 
+    @Transactional(timeout = 1)
+    void hurry() {}
+
     @TransactionalEventListener
     void sendReceipt(Debit debit) {}
   }
@@ -33,15 +40,14 @@ class Habits {
   private final JdbcTemplate db;
   private final Clerk clerk;
   private final ApplicationEventPublisher events;
-  private final TransactionTemplate serializable;
+  private final DataSourceTransactionManager manager;
 
   Habits(
       JdbcTemplate db,
       Clerk clerk,
       ApplicationEventPublisher events,
       DataSourceTransactionManager manager) {
-    serializable = new TransactionTemplate(manager);
-    serializable.setIsolationLevel(Isolation.SERIALIZABLE.value());
+    this.manager = manager;
     this.db = db;
     this.clerk = clerk;
     this.events = events;
@@ -67,7 +73,69 @@ class Habits {
 
   @FermataParticipant
   void templated(Debit debit) {
-    serializable.executeWithoutResult(status -> db.update(NOTE_ISOLATION, debit.account()));
+    serializable(manager, Propagation.REQUIRED)
+        .executeWithoutResult(status -> db.update(NOTE_ISOLATION, debit.account()));
+  }
+
+  @FermataParticipant
+  @Transactional(isolation = Isolation.SERIALIZABLE)
+  void nesting(Debit debit) {
+    nested(debit);
+  }
+
+  /** Of its three entries, only the second stays. */
+  @FermataParticipant
+  void nested(Debit debit) {
+    for (boolean stays : List.of(false, true, false)) {
+      serializable(manager, Propagation.NESTED)
+          .executeWithoutResult(
+              status -> {
+                db.update(NOTE_ISOLATION, debit.account());
+                if (!stays) {
+                  status.setRollbackOnly();
+                }
+              });
+    }
+  }
+
+  @FermataParticipant
+  void homemade(Debit debit) {
+    serializable(new DataSourceTransactionManager(source()), Propagation.REQUIRED)
+        .executeWithoutResult(status -> db.update(NOTE_ISOLATION, debit.account()));
+  }
+
+  @FermataParticipant
+  void deaf(Debit debit) {
+    try {
+      clerk.check();
+    } catch (RuntimeException e) {
+      db.update(NOTE_ISOLATION, debit.account());
+    }
+  }
+
+  /** It notes the isolation of a transaction of its own. */
+  @FermataParticipant
+  void apart(Debit debit) {
+    String isolation =
+        serializable(manager, Propagation.REQUIRES_NEW)
+            .execute(
+                status -> {
+                  clerk.check();
+                  return db.queryForObject("show transaction_isolation", String.class);
+                });
+    db.update("insert into entries values (?, ?, 0)", isolation, debit.account());
+  }
+
+  @FermataParticipant
+  void doomed(Debit debit) {
+    db.update(NOTE_ISOLATION, debit.account());
+    new TransactionTemplate(manager).executeWithoutResult(status -> status.setRollbackOnly());
+  }
+
+  @FermataParticipant
+  void hurried(Debit debit) throws InterruptedException {
+    clerk.hurry();
+    slow(debit);
   }
 
   @FermataParticipant
@@ -129,5 +197,17 @@ class Habits {
   @FermataParticipant
   void deferring(Debit debit, ServiceCall call) {
     call.answerLater();
+  }
+
+  private DataSource source() {
+    return Objects.requireNonNull(db.getDataSource());
+  }
+
+  private static TransactionTemplate serializable(
+      DataSourceTransactionManager manager, Propagation propagation) {
+    var template = new TransactionTemplate(manager);
+    template.setIsolationLevel(Isolation.SERIALIZABLE.value());
+    template.setPropagationBehavior(propagation.value());
+    return template;
   }
 }

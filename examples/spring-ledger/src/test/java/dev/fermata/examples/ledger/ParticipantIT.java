@@ -39,6 +39,8 @@ class ParticipantIT {
   @CsvSource({
     "strict, serializable",
     "matching, serializable",
+    "nesting, serializable",
+    "apart, serializable",
     "tenant, read committed",
     "flushing, read committed"
   })
@@ -54,6 +56,11 @@ class ParticipantIT {
   @CsvSource({
     "lax,        'Clerk.check, which declares a stricter isolation'",
     "templated,  declares a stricter isolation",
+    "nested,     declares a stricter isolation",
+    "deaf,       declares a stricter isolation",
+    "homemade,   a transaction manager that is no bean",
+    "doomed,     UnexpectedRollbackException",
+    "hurried,    TransactionTimedOutException",
     "slow,       TransactionTimedOutException",
     "reading,    UncategorizedSQLException",
     "hooked,     for after its commit",

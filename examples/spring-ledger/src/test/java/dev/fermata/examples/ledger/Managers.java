@@ -1,0 +1,89 @@
+package dev.fermata.examples.ledger;
+
+import dev.fermata.examples.ledger.Sales.Debit;
+import dev.fermata.spring.FermataParticipant;
+import dev.fermata.spring.FermataService;
+import java.util.Objects;
+import javax.sql.DataSource;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Primary;
+import org.springframework.context.annotation.Profile;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** An application with a customized transaction manager, and one for a second source. */
+@Profile("managers")
+@FermataService(name = "ledger")
+class Managers {
+  static class OfficeManager extends DataSourceTransactionManager {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    protected void doBegin(Object transaction, TransactionDefinition definition) {
+      super.doBegin(transaction, definition);
+      new JdbcTemplate(obtainDataSource()).execute("set local app.office = north");
+    }
+  }
+
+  @Bean
+  @Primary
+  static OfficeManager office(DataSource source) {
+    var manager = new OfficeManager();
+    manager.setDataSource(source);
+    manager.setDefaultTimeout(10);
+    manager.addListener(
+        new TransactionExecutionListener() {
+          @Override
+          public void afterBegin(TransactionExecution transaction, Throwable failure) {
+            new JdbcTemplate(source).execute("set local app.clerk = ann");
+          }
+        });
+    return manager;
+  }
+
+  @Bean
+  static DataSourceTransactionManager billing(DataSource source) {
+    return new DataSourceTransactionManager(new DelegatingDataSource(source));
+  }
+
+  private final JdbcTemplate db;
+  private final DataSourceTransactionManager billing;
+
+  Managers(JdbcTemplate db, @Qualifier("billing") DataSourceTransactionManager billing) {
+    this.db = db;
+    this.billing = billing;
+  }
+
+  /** It notes the setting that its account names. */
+  @FermataParticipant
+  void customized(Debit debit) {
+    var sql = "select current_setting('app.' || ?)";
+    note(db.queryForObject(sql, String.class, debit.account()), debit);
+  }
+
+  @FermataParticipant
+  void dawdling(Debit debit) throws InterruptedException {
+    Thread.sleep(10_100);
+  }
+
+  @FermataParticipant
+  void abroad(Debit debit) {
+    var other = new JdbcTemplate(Objects.requireNonNull(billing.getDataSource()));
+    var template = new TransactionTemplate(billing);
+    template.setIsolationLevel(TransactionDefinition.ISOLATION_REPEATABLE_READ);
+    note(
+        template.execute(
+            status -> other.queryForObject("show transaction_isolation", String.class)),
+        debit);
+  }
+
+  private void note(String text, Debit debit) {
+    db.update("insert into entries values (?, ?, 0)", text, debit.account());
+  }
+}
