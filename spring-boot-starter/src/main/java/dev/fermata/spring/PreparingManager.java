@@ -45,6 +45,7 @@ final class PreparingManager extends DataSourceTransactionManager {
   private final DataSourceTransactionManager applications;
   private final transient ServiceCall call;
   private final transient Votes.Place place;
+  private boolean isPrepared;
 
   PreparingManager(DataSourceTransactionManager applications, ServiceCall call, Votes.Place place) {
     super(requireNonNull(applications.getDataSource()));
@@ -56,14 +57,20 @@ final class PreparingManager extends DataSourceTransactionManager {
     setTransactionExecutionListeners(applications.getTransactionExecutionListeners());
   }
 
+  /** Returns only if the transaction is prepared. */
   void prepare(TransactionDefinition declared, Duration lockTimeout, Consumer<Connection> method) {
-    new TransactionTemplate(this, declared)
-        .executeWithoutResult(
-            status -> {
-              var connection = DataSourceUtils.getConnection(obtainDataSource());
-              begin(new Session(connection), declared, lockTimeout);
-              method.accept(lent(connection));
-            });
+    var template = new TransactionTemplate(this, declared);
+    // What the method declares is how it joins this one.
+    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+    template.executeWithoutResult(
+        status -> {
+          var connection = DataSourceUtils.getConnection(obtainDataSource());
+          begin(new Session(connection), declared, lockTimeout);
+          method.accept(lent(connection));
+        });
+    if (!isPrepared) {
+      throw Declarations.refusal("was rolled back without an exception. Throw to say no");
+    }
   }
 
   @Override
@@ -140,6 +147,7 @@ final class PreparingManager extends DataSourceTransactionManager {
       session.db.queryForList("select set_config('role', ?, true)", place.owner());
       session.end("prepare transaction '" + Votes.nameOf(call) + "'");
       connection.commit(); // Nothing is left to commit, but a pool cannot know that.
+      isPrepared = true;
     } catch (SQLException e) {
       throw translateException("PREPARE TRANSACTION", e);
     }

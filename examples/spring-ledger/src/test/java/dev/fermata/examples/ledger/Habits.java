@@ -60,6 +60,18 @@ class Habits {
   }
 
   @FermataParticipant
+  @Transactional(propagation = Propagation.SUPPORTS)
+  void supporting(Debit debit) {
+    db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
+  @Transactional(propagation = Propagation.MANDATORY)
+  void demanding(Debit debit) {
+    db.update(NOTE_ISOLATION, debit.account());
+  }
+
+  @FermataParticipant
   void lax(Debit debit) {
     clerk.check();
     db.update(NOTE_ISOLATION, debit.account());

@@ -42,6 +42,9 @@ class Managers {
           @Override
           public void afterBegin(TransactionExecution transaction, Throwable failure) {
             new JdbcTemplate(source).execute("set local app.clerk = ann");
+            if (transaction.isReadOnly()) {
+              transaction.setRollbackOnly();
+            }
           }
         });
     return manager;

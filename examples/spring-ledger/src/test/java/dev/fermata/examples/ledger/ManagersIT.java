@@ -20,7 +20,11 @@ class ManagersIT {
 
   @BeforeAll
   static void start() throws Exception {
-    site = new Site(scratch, "--spring.profiles.active=managers");
+    site =
+        new Site(
+            scratch,
+            "--spring.profiles.active=managers",
+            "--spring.datasource.hikari.auto-commit=false");
     site.start(Site.Part.APPLICATION);
   }
 
@@ -28,7 +32,9 @@ class ManagersIT {
   @CsvSource({
     "customized, office, north",
     "customized, clerk, ann",
-    "abroad, abroad, repeatable read"
+    "abroad, abroad, repeatable read",
+    "supporting, supporting, read committed",
+    "demanding, demanding, read committed"
   })
   void whatAManagerSetsIsInForce(String method, String account, String noted) throws Exception {
     assertThat(site.step(method, account).statusCode()).isEqualTo(200);
@@ -38,7 +44,12 @@ class ManagersIT {
   }
 
   @Test
-  void soIsItsDefaultTimeout() throws Exception {
+  void aTransactionThatAListenerRollsBackGetsNoYes() throws Exception {
+    assertThat(site.step("reading", "unwanted").body()).contains("was rolled back");
+  }
+
+  @Test
+  void theDefaultTimeoutIsObeyed() throws Exception {
     assertThat(site.step("dawdling", "dawdling").body()).contains("TransactionTimedOutException");
   }
 }
