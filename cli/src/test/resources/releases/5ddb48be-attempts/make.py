@@ -85,9 +85,8 @@ def fill(scratch):
 
 
 def pack(cluster):
-    for log in [*cluster.glob("**/*.log"), *cluster.glob("n1/state/*/LOG*")]:
-        if not log.stem.isdigit():
-            log.unlink()
+    for log in [*cluster.glob("*.log"), *cluster.glob("n1/*.log"), *cluster.glob("n1/state/*/LOG*")]:
+        log.unlink()
     described = cluster / "cluster.json"
     text = described.read_text().replace(str(cluster), "/cluster").replace(str(build), "/release")
     described.write_text(text.replace(os.environ["JAVA_HOME"], "/jdk"))

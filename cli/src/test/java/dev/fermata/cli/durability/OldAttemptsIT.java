@@ -1,5 +1,6 @@
 package dev.fermata.cli.durability;
 
+import static dev.fermata.cli.contract.Cli.fermata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Triggers that a release has really stored amid their attempts go on, and know of their deeds. */
 class OldAttemptsIT {
   private static final Path FIXTURE = Path.of("src/test/resources/releases/5ddb48be-attempts");
+  private static final String HOST = "127.77.9.2";
+  private static final String URL = "http://" + HOST + ":15100";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private record Payment(String job, String key) {}
@@ -41,7 +44,7 @@ class OldAttemptsIT {
     Commands.run("tar", "-xzf", FIXTURE + "/folders.tar.gz", "-C", dir.toString());
     var file = dir.resolve("cluster.json");
     Files.writeString(file, Files.readString(file).replace("/cluster/", dir + "/"));
-    var shop = HttpServer.create(new InetSocketAddress("127.77.9.2", 15110), 0);
+    var shop = HttpServer.create(new InetSocketAddress(HOST, 15110), 0);
     shop.createContext("/", this::sayYes);
     shop.start();
     try (var cluster = LocalCluster.up(Plan.of(dir));
@@ -67,7 +70,7 @@ class OldAttemptsIT {
       var run =
           withheld(client).stream().filter(it -> it.paused().detail().contains(key)).findFirst();
       var id = run.orElseThrow().id();
-      assertThat(client.admin().answer(id, key, 200, Map.of("yes", true))).isTrue();
+      fermata("answer", id, "{\"yes\": true}", "--call", key, "--cluster", URL).succeeds();
       client.admin().resume(id);
     }
     Await.require("each job, once", () -> committed(client, "jobs") == 6);
