@@ -31,6 +31,8 @@ public record Replay(TracedReplay run, Optional<String> difference) {
       Set.of(
           "cancelled",
           "deadlock",
+          "forbidden",
+          "reserved",
           "halted",
           "overflow",
           "too-large",
@@ -82,7 +84,10 @@ public record Replay(TracedReplay run, Optional<String> difference) {
 
   private static Optional<String> fromOutcome(Export export, TracedReplay run) {
     var recorded = export.getStatus().getEnding();
-    boolean byProgram = export.getStatus().hasEnding() && !IMPOSED.contains(recorded.getReason());
+    boolean byProgram =
+        export.getStatus().hasEnding()
+            && (recorded.getCause() == Ending.Cause.INTENDED
+                || !IMPOSED.contains(recorded.getReason()));
     return byProgram ? differ(recorded, run.ending()) : Optional.empty();
   }
 

@@ -21,6 +21,7 @@ import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.WorkflowSummary;
 import dev.fermata.memory.SoloCluster;
+import dev.fermata.testkit.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -311,7 +312,7 @@ class InspectorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"too-costly", "snapshot-too-old"})
+  @ValueSource(strings = {"too-costly", "snapshot-too-old", "forbidden", "reserved"})
   void anEndingThatTheClusterImposedIsNoDifferenceInAReplay(String reason) {
     start("w", "sell", 0);
     cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
@@ -319,6 +320,18 @@ class InspectorTest {
     export.getStatusBuilder().getEndingBuilder().setReason(reason);
 
     assertThat(Replay.of(export.build(), 0).difference()).isEmpty();
+  }
+
+  @Test
+  void butOneThatTheProgramChoseIsWhateverItsReason() {
+    start("w", "sell", 0);
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    var export = cluster.<Export>done(then -> inspector.export("w", then)).toBuilder();
+    var own = TestCluster.of(Quitter.class).start("quit", new Quitter.None()).status();
+    export.getStatusBuilder().setEnding(own.getEnding());
+
+    assertThat(Replay.of(export.build(), 0).difference().orElse(""))
+        .contains("aborts as 'cancelled'");
   }
 
   @Test
