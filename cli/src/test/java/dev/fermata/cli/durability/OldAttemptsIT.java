@@ -96,7 +96,6 @@ class OldAttemptsIT {
     return client
         .admin()
         .triggers()
-        .get("triggers")
         .valueStream()
         .filter(it -> it.get("name").asText().equals(trigger))
         .mapToLong(it -> it.get("committed").asLong())
