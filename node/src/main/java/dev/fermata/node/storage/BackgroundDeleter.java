@@ -64,8 +64,8 @@ final class BackgroundDeleter implements AutoCloseable {
   private static void delete(Path doomed) {
     try (var files = Files.list(doomed)) {
       for (Path file : files.toList()) {
-        long bytes = Files.size(file);
-        Files.delete(file);
+        long bytes = file.toFile().length(); // RocksDB may just have removed its own trash.
+        Files.deleteIfExists(file);
         LockSupport.parkNanos(bytes / 1024 * SECONDS.toNanos(1) / (BYTES_PER_SECOND / 1024));
       }
       Files.delete(doomed);
