@@ -189,11 +189,13 @@ public final class Admin {
         method, "/v1/admin/pauses/" + encode(id) + query, null, TO_ANSWER, Status.class);
   }
 
-  /** Answers a workflow's open call in place of its service. False if it has another answer. */
-  public boolean answer(String id, String idempotencyKey, int status, Object answer) {
-    var path =
-        "/v1/admin/answers/%s?key=%s&status=%s"
-            .formatted(encode(id), encode(idempotencyKey), status);
+  /**
+   * Answers a workflow's open call in place of its service. False if it has another answer.
+   *
+   * @param call its {@code Fermata-Call}, which need not be its {@code Idempotency-Key}
+   */
+  public boolean answer(String id, String call, int status, Object answer) {
+    var path = "/v1/admin/answers/%s?key=%s&status=%s".formatted(encode(id), encode(call), status);
     var request = AnswerBody.of(answer, status).postTo(path, TO_WORK, null);
     return !Futures.block(requests.askAsync(request, JsonNode.class)).path("repeat").asBoolean();
   }
