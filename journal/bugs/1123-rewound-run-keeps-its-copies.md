@@ -9,4 +9,4 @@
 **Why it is not fixed.** A run could release the tickets that it has not asked for, once it waits. But `if (dear) sleep(day); reserve(...)` looks the same until that sleep ends, and would lose its copies, against the promise that a rewind keeps them.
 Only the rest of the run tells the two apart. The ticket lasts no longer than its program asked for. Nothing was built.
 
-**Test.** `OpenStallsTest.copiesThatARewoundRunNoLongerWantsAreFree`.
+**Test.** `OpenStallsTest.copiesThatARewoundRunNoLongerWantsAreFree`. Its twin, `butThoseThatItWantsLaterAreKept`, has the same journal when the rival asks, and needs the opposite answer.

@@ -1,6 +1,6 @@
 # 97. A backlog for a dead shard makes its home refuse bystanders
 
-Fixed, in two steps.
+Fixed, but for the last row of the verdict.
 
 ## How it showed
 
@@ -66,6 +66,6 @@ Refusing at the door every transaction that names a dead shard would be simpler.
 | --- | --- | --- |
 | Transactions that need no dead shard | **Fixed** | `MemoryBudgetTest.aTransactionIsThenRefusedOnlyIfItNeedsThatShard`, `StuckCommitsTest.theBodiesOfStuckTransactionsKeepNoOtherAtTheDoor` |
 | Workflows of other types, and of the stuck type below the bound | **Fixed**: the stuck ones cost disk, and no place | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` |
-| The stuck type beyond the bound | **A stated limit**, in `docs/sizing.md`. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
+| The stuck type beyond the bound | **Open**, and no design removes it. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | `FullBacklogTest`, which is expected to fail, and `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
 
 One more rule was weighed for that last row: let one start in for each of its type that ends. If one in 64 sticks, each such credit lasts for 64 starts on average, so it too only moves the end.

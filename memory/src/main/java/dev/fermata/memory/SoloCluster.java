@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** A bootstrapped cluster of one node and any number of shards: the real core, in virtual time. */
 public final class SoloCluster {
@@ -27,8 +28,16 @@ public final class SoloCluster {
 
   public SoloCluster(
       long seed, int shards, Shard.Settings shard, Function<Loop, CallTransport> callTransport) {
+    this(seed, shards, it -> it.withShard(shard), callTransport);
+  }
+
+  public SoloCluster(
+      long seed,
+      int shards,
+      UnaryOperator<Settings> change,
+      Function<Loop, CallTransport> callTransport) {
     var self = MemoryNode.info(NODE);
-    var settings = Settings.of(self, List.of(), Lanes.ONE).withShard(shard);
+    var settings = change.apply(Settings.of(self, List.of(), Lanes.ONE));
     scheduler = new Scheduler(seed);
     var network = new MemoryNetwork(scheduler);
     node =

@@ -41,6 +41,20 @@ class OpenStallsTest {
         .isEqualTo("GRANTED");
   }
 
+  /** A fix of the bug above must keep this. */
+  @Test
+  void butThoseThatItWantsLaterAreKept() {
+    cluster.put(Stalls.SEATS, new Amount(0));
+    var run = start("holdsSeatsLater");
+    want(0);
+    cluster.skip(Duration.ofHours(25));
+    assertThat(run.status().getRewinds()).isOne();
+
+    assertThat(cluster.start("reservesOne", wanted).result(String.class)).isEqualTo("CONTESTED");
+    cluster.skip(Duration.ofDays(1));
+    assertThat(run.result(String.class)).isEqualTo("GRANTED");
+  }
+
   @Test
   @KnownBug(number = 1124, failsWith = "it still votes")
   void aVoteThatIsSlowerThanItsTupleEndsOrIsPaused() {

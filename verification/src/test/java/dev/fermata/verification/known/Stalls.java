@@ -49,6 +49,18 @@ final class Stalls {
     flow.sleep(Duration.ofDays(1));
   }
 
+  /** Once no seat is wanted, it does for a day just what {@link #holdsSeats} does. */
+  @Workflow
+  static String holdsSeatsLater(Flow flow, Amount unused) {
+    holdsSeats(flow, unused);
+    return reservesOne(flow, unused);
+  }
+
+  @Workflow
+  static void putsAt(Flow flow, Amount key) {
+    flow.put(Channels.named("notes", Amount.class).at("k" + key.value()), key);
+  }
+
   @Workflow
   static String reservesOne(Flow flow, Amount unused) {
     return flow.reserve(SEATS, 1, Duration.ofHours(1)).outcome().name();
