@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * a position to each input that comes while a match may wait.
  */
 record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, SpaceReader> readers) {
+  /** For an earlier release's answers. They follow its tuples, which have no positions either. */
+  private static final Position BEFORE_THE_UPGRADE = Position.newBuilder().setCounter(1).build();
+
   /**
    * Returns the branch that is to read the space now. It is null if a recorded input comes first,
    * or if all have turned out to be blocked.
@@ -155,7 +158,10 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
 
   private @Nullable Answer nextAnswer() {
     var answered = calls.deliverable().nextBranch();
-    return answered == null ? null : calls.answerTo(answered.awaitedCall().getCall());
+    var answer = answered == null ? null : calls.answerTo(answered.awaitedCall().getCall());
+    return answer == null || answer.hasCameAt() || interpreter.start().getKeepsTranscript()
+        ? answer
+        : answer.toBuilder().setCameAt(BEFORE_THE_UPGRADE).build();
   }
 
   private static boolean blocks(Branch branch) {

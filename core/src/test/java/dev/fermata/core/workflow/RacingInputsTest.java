@@ -77,6 +77,15 @@ class RacingInputsTest {
     assertThat(run.result()).isEqualTo("\"message\"");
   }
 
+  @Test
+  void aTimerThatAnEarlierReleaseHasFiredPrecedesANewTuple() {
+    start("racesASleep");
+    run.answer(run.sent.getLast());
+    space.with("a", 1, 1).putAt = at(3);
+
+    assertThat(run.result()).isEqualTo("\"timer\"");
+  }
+
   private void start(String type) {
     run = new ExecutionHarness(PROGRAM, type, new Racers.Text(""), space);
     run.settle();

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a position to each answer, message and timeout that may race a tuple. A worker that comes
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StampingLog implements HomeLog {
   private record Waiting(long number, HomeCommand command, Consumer<HomeCommand> then) {}
+
+  /** It follows every commit, so such an input passes no tuple. */
+  private static final Position UNKNOWN = Position.newBuilder().setTerm(-1).build();
 
   private final HomeLog log;
   private final WorkflowTable workflows;
@@ -61,7 +63,7 @@ final class StampingLog implements HomeLog {
   private void stampInTurn(String id, HomeCommand command, Consumer<HomeCommand> then) {
     long number = ++lastNumber;
     waiting.computeIfAbsent(id, _ -> new ArrayDeque<>(1)).add(new Waiting(number, command, then));
-    var timeout = loop.after(WorkflowTimings.MAX_STAMP_MILLIS, () -> release(id, number, null));
+    var timeout = loop.after(WorkflowTimings.MAX_STAMP_MILLIS, () -> release(id, number, UNKNOWN));
     positions.next(
         position -> {
           timeout.cancel();
@@ -100,7 +102,7 @@ final class StampingLog implements HomeLog {
   }
 
   /** A position serves the earlier inputs too, since none of them has been acknowledged. */
-  private void release(String id, long upTo, @Nullable Position position) {
+  private void release(String id, long upTo, Position position) {
     for (var queue = waiting.get(id);
         queue != null && queue.element().number() <= upTo;
         queue = waiting.get(id)) {
@@ -108,7 +110,7 @@ final class StampingLog implements HomeLog {
       if (queue.isEmpty()) {
         waiting.remove(id);
       }
-      next.then().accept(position == null ? next.command() : stamped(next.command(), position));
+      next.then().accept(stamped(next.command(), position));
     }
   }
 
