@@ -19,4 +19,4 @@ The simulation's seeds with a tiny heap hung on it. Both now follow one rule.
 **Test.** `WokenCrowdTest` counts how many of a crowd commit before another namespace's workflow. The review's scripts pass, in one run each on three cores:
 54 of 54 puts beside the crowd, with a median of 0.28 s, and 84 of 84 beside the messages, with 0.46 s. The simulation checks no fairness.
 
-**Cost.** Two more lookups in a map for each run and each assignment. Timers still fire in the order of their deadlines, whoever set them.
+**Cost.** Two more lookups in a map for each run and each assignment. Timers [followed](1521-timers-of-a-crowd.md).

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One namespace's workflows all wake at once, and there is memory for only a few. */
 class WokenCrowdTest {
@@ -51,13 +52,43 @@ class WokenCrowdTest {
     assertThat(committed.indexOf(SHOP)).isLessThan(CROWD / 10);
   }
 
-  private void park(Namespace namespace, int workflows, int inputBytes) {
+  /** The larger crowd has more timers than a home keeps in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 9_000})
+  void aTimerOfAnotherNamespacePassesThem(int crowd) {
+    deploy(BATCH);
+    deploy(SHOP);
+    long due = fleet.scheduler.millis() + 40_000;
+    for (int i = 0; i < crowd; i++) {
+      sleepUntil(BATCH, i, due);
+      fleet.scheduler.runFor(i % 20 == 0 ? 40 : 0);
+    }
+    sleepUntil(SHOP, 0, due + 100);
+    fleet.scheduler.runFor(5_000);
+    fleet.machines.keySet().forEach(node -> fleet.extraDelayMillis.put(node, 40L));
+
+    fleet.awaitThat("all have committed", () -> committed.size() == crowd + 1);
+
+    assertThat(committed.indexOf(SHOP)).isLessThan(1_000);
+  }
+
+  private void sleepUntil(Namespace namespace, int number, long due) {
+    var id = namespace.stored("w" + number);
+    var nap = ByteString.copyFromUtf8("{\"millis\":" + (due - fleet.scheduler.millis()) + "}");
+    lane.clientService().start(id, namespace.stored("sleep"), nap, "", _ -> follow(id));
+  }
+
+  private void deploy(Namespace namespace) {
     var jar = Program.pack(List.of(Signs.class));
     this.<Admin.Deployed>done(
         then ->
             fleet
                 .admin("n1")
                 .deploy(namespace, jar, ServiceSettings.of(Map.of()), Set.of(), Stamps.NONE, then));
+  }
+
+  private void park(Namespace namespace, int workflows, int inputBytes) {
+    deploy(namespace);
     for (int i = 0; i < workflows; i++) {
       var id = namespace.stored("w" + i);
       var input = ByteString.copyFromUtf8("{\"padding\":\"%s\"}".formatted("x".repeat(inputBytes)));

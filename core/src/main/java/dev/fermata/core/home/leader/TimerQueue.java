@@ -8,11 +8,11 @@ import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.OverdueCalls;
 import dev.fermata.core.schema.HomeCommand;
-import java.util.Comparator;
+import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -20,11 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Times out calls and timers, and finds the active workflows for a new leader. Only the next few
- * seconds of the stored index of due times are in memory, as in Temporal's timer queue.
+ * seconds of the stored index of due times are in memory, as in Temporal's timer queue. Namespaces
+ * take turns, so a crowd waits behind itself.
  *
  * <p>Invariant: a workflow with a deadline has a timer in memory that is no later than the
- * deadline, or has an entry in the index beyond the cursor, or is not yet written and has a
- * deadline beyond the horizon.
+ * deadline, or has an entry in the index beyond the cursor or its namespace's own, or is not yet
+ * written and has a deadline beyond the horizon.
  *
  * <p>Invariant: a call that is being sent times out only on its sender's word, given after the
  * deadline, that no response to it waits to be recorded.
@@ -36,7 +37,10 @@ final class TimerQueue implements LeaderTask {
   /** How much one task loads of the active workflows, beyond one. */
   private static final int SLICE_BYTES = 1 << 20;
 
-  /** With this many timers in memory, the index is read only as far as the earliest of them. */
+  /**
+   * With this many timers in memory, a namespace's entries are read only as far as the earliest of
+   * its own.
+   */
   private static final int MAX_TIMERS = 16 * SLICE;
 
   private final WorkflowTable workflows;
@@ -53,8 +57,13 @@ final class TimerQueue implements LeaderTask {
   private final Map<String, Due> byWorkflow = new HashMap<>();
 
   /** Only the timers before {@link #orderedUntil}. Most are cleared long before they are due. */
-  private final NavigableSet<Due> byDeadline =
-      new TreeSet<>(Comparator.comparingLong(Due::time).thenComparing(Due::workflow));
+  private final TimerLines byDeadline = new TimerLines();
+
+  /** The namespaces whose entries the cursor passes for want of room. */
+  private final Set<Namespace> passed = new HashSet<>();
+
+  /** How many timeouts of each namespace are in the log. */
+  private final Map<Namespace, Integer> expiringOf = new HashMap<>();
 
   /** Never before the horizon, since only ordered timers stop the reading of the index. */
   private long orderedUntil;
@@ -137,16 +146,12 @@ final class TimerQueue implements LeaderTask {
   }
 
   private void readSlice() {
-    if (byWorkflow.size() >= MAX_TIMERS && isDue(cursor.time())) {
-      slices.next(this::readSlice);
-      return;
-    }
     var page = workflows.due(cursor, horizon, SLICE);
     long bytes = 0;
     for (var entry : page) {
       bytes += onIndexEntry(entry);
+      cursor = entry;
       if (bytes >= SLICE_BYTES) {
-        cursor = entry;
         slices.next(this::readSlice);
         return;
       }
@@ -161,7 +166,7 @@ final class TimerQueue implements LeaderTask {
   /** Returns about how many bytes it has loaded. */
   private long onIndexEntry(Due entry) {
     if (entry.time() != SuspendedIndex.NOW) {
-      set(entry.workflow(), entry.time());
+      setOrPass(entry);
       return 0;
     }
     var workflow = workflows.find(entry.workflow());
@@ -169,6 +174,43 @@ final class TimerQueue implements LeaderTask {
       activate.accept(workflow);
     }
     return workflow == null ? 0 : workflow.historyBytes();
+  }
+
+  private void setOrPass(Due entry) {
+    var namespace = Namespace.of(entry.workflow());
+    if (passed.contains(namespace)) {
+      return;
+    }
+    if (hasRoom(namespace, entry.time())) {
+      set(entry.workflow(), entry.time());
+    } else {
+      passed.add(namespace);
+      readPassed(namespace, cursor);
+    }
+  }
+
+  /** Reads a namespace's entries as it gets room, until it has come to the horizon. */
+  private void readPassed(Namespace namespace, Due after) {
+    slices.next(
+        () -> {
+          if (!hasRoom(namespace, after.time())) {
+            readPassed(namespace, after);
+            return;
+          }
+          var page = workflows.due(after, horizon, SLICE);
+          page.stream()
+              .filter(it -> it.time() != SuspendedIndex.NOW && namespace.owns(it.workflow()))
+              .forEach(it -> set(it.workflow(), it.time()));
+          if (page.size() == SLICE) {
+            readPassed(namespace, page.getLast());
+          } else {
+            passed.remove(namespace);
+          }
+        });
+  }
+
+  private boolean hasRoom(Namespace namespace, long time) {
+    return byWorkflow.size() < MAX_TIMERS || !byDeadline.hasOneDueBy(namespace, time);
   }
 
   /**
@@ -213,8 +255,12 @@ final class TimerQueue implements LeaderTask {
 
   private void fireDue() {
     long now = answeredUntil();
-    for (int fired = 0; fired < SLICE && expiring < SLICE && isDue(now); fired++) {
-      var id = byDeadline.first().workflow();
+    for (int fired = 0; fired < SLICE && expiring < SLICE; fired++) {
+      var due = byDeadline.nextDueBy(now);
+      if (due == null) {
+        break;
+      }
+      var id = due.workflow();
       clear(id);
       var workflow = workflows.find(id);
       long deadline = workflow == null ? 0 : workflow.calls().deadline();
@@ -231,28 +277,29 @@ final class TimerQueue implements LeaderTask {
   }
 
   private void expire(String id, long until) {
-    var workflow = closed || expiring >= SLICE ? null : workflows.find(id);
+    var namespace = Namespace.of(id);
+    boolean isFull = expiring >= SLICE && expiringOf.containsKey(namespace);
+    var workflow = closed || isFull ? null : workflows.find(id);
     if (workflow != null && byWorkflow.containsKey(id)) {
       clear(id);
       expiring++;
+      expiringOf.merge(namespace, 1, Integer::sum);
       var voter = workflow.calls().awaitedVoter();
       var command = HomeCommand.newBuilder().setVoterIsLive(voter != null && isLive.test(voter));
-      homeLog.propose(command.setExpire(id).setExpireUntil(until).build(), _ -> onExpired());
+      homeLog.propose(
+          command.setExpire(id).setExpireUntil(until).build(), _ -> onExpired(namespace));
     }
   }
 
-  private void onExpired() {
+  private void onExpired(Namespace namespace) {
     expiring--;
+    expiringOf.computeIfPresent(namespace, (_, count) -> count == 1 ? null : count - 1);
     scheduleNext();
   }
 
   private void scheduleNext() {
-    if (!byDeadline.isEmpty() && expiring < SLICE) {
-      scheduleBy(byDeadline.first().time());
+    if (expiring < SLICE) {
+      scheduleBy(byDeadline.earliest());
     }
-  }
-
-  private boolean isDue(long time) {
-    return !byDeadline.isEmpty() && byDeadline.first().time() <= time;
   }
 }
