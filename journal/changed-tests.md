@@ -933,3 +933,9 @@ the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late
 | --- | --- | --- |
 | `OpenMigrationBugsTest` demanded that a message which is ahead of its wait goes to no question that a fix adds later | `MigratedRepliesTest` demands the same result as without a migration | The new code does that by itself (bug 1331) |
 | `UnsentMemosTest` filtered a made-up response | It compares a real sandbox with a lane | The sandbox now chooses those memos (bug 1400) |
+
+## A unanimous vote asks the token store
+
+`EvictionTest.peersDoWhatAStoreThatIsAwayCannot` and the end of `EvictionWalk` demanded that unproven replicas go on while their token store is away, if all are up.
+They cannot tell that from `LastMoveTest.theyAlsoWaitIfTheyAreCutOffFromTheStore`, where it loses a write ([bug 1255](bugs/1255-store-knows-no-members.md)).
+In both tests the store now answers one kind of request, for a group's last move, and only once a status has asked for that. Tokens, proxies and verdicts stay out of reach. **Weaker on progress.**

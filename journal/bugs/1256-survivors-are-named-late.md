@@ -1,9 +1,11 @@
-# 1256. With a token store, a power cut within 30 s of a death still stops a group of three
+# 1256. With a token store, a power cut within 30 s of a death stopped a group
 
-**It is open.** A model that tried to refute [T4](../limits/T04-reboot-after-a-death.md) found it, on paper.
+**Who found it.** A model that tried to refute [T4](../limits/T04-reboot-after-a-death.md), on paper.
 
-**Cause.** The proof needs only the time to notice a death and commit one entry. Survivors are named after 20 s, which was chosen for dropping a voter.
+**Cause.** The proof needs only the time to notice a death and commit one entry. Survivors were named after 20 s, which was chosen for dropping a voter.
 
-**A fix that is known.** Name them as soon as the view has the node as down. It was not built. After any absence of a few seconds, two proven replicas would then need the store to go on without the third, where today they need nobody.
+**Fix.** A leader names them as soon as the view has the others as down, which takes about 3 s. The rules for a naming are the same, and the models let one happen at any time.
 
-**Test.** `AssumptionsTest.soTheyDoWithATokenStore` is expected to fail. The simulation's operator helps in this case.
+**Test.** `AssumptionsTest.soTheyDoWithATokenStore`.
+
+**Cost.** After an absence of a few seconds, a voter that returns needs the store to stand in for another, until one more entry is committed. Each such absence leaves a small object in the store.

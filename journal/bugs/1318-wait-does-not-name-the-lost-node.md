@@ -1,12 +1,15 @@
-# 1318. A group waits for a lost node, and its status does not name it
-
-**It is open.** No fix has been tried.
+# 1318. A group waited for a lost node, and its status did not name it
 
 **Who found it.** The simulation's `FINISHES`, in seed 1696, once its operator helped only where the status says whom to replace.
 
-**How it showed.** Of three voters, n1 was gone for good and n2's volume had moved. The group rightly waited, but n2 said only that its leader "must also hear from every other member".
-So nobody started a blank n1. That this would have ended the wait is read from the rules, and was not run.
+**How it showed.** Three voters were unanimous, and one was lost for good before the two unproven ones had been admitted. The group rightly waited.
+But the follower said only that its leader "must also hear from every other member", and the leader said nothing.
 
-**A fix to try.** Let `WaitReason` name the members that have not been heard, and say what to do, as its other reasons do.
+**Cause.** A leader counted a follower that had voted unanimously as a part of its quorum, for ever, though that one's admission needs all who voted.
 
-**Test.** `OpenSeedsTest.aGroupNamesTheLostNodeThatItWaitsFor` is expected to fail.
+**Fix.** It counts only while none of those is silent. The leader then steps down, and each replica names the lost node and the cure.
+A leader also tells a replica that has caught up which members are silent, and its status names them.
+
+**Test.** `SoundMajorityTest.allNameAVoterThatDiesJustAfterAUnanimousVote`, and `aReplicaNamesTheMemberThatItsAdmissionWaitsFor`, which found [1520](1520-change-without-a-quorum.md).
+
+**Cost.** One field in format 10.

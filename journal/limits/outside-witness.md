@@ -4,10 +4,10 @@ A model that wrote none of the proofs tried to refute each, on paper. It took no
 
 | Assumption | Its verdict | What followed |
 | --- | --- | --- |
-| Older groups, [T1](T01-older-groups.md) | Holds for the nodes alone, by its first row. Refuted with a token store. | Known bug [1255](../bugs/1255-store-knows-no-members.md) |
+| Older groups, [T1](T01-older-groups.md) | Holds for the nodes alone, by its first row. Refuted with a token store. | Fixed, as bug [1255](../bugs/1255-store-knows-no-members.md) |
 | Restored memory, [T2](T02-restored-memory.md) | Holds. A hypervisor's generation id could narrow it. | |
 | A power cut of all, [T3](T03-power-cut-of-a-whole-group.md) | Holds for the nodes alone. With a store it is a choice. | See below |
-| A death and a power cut, [T4](T04-reboot-after-a-death.md) | The same. But with a store, most of the 30 s are not proven. | Known bug [1256](../bugs/1256-survivors-are-named-late.md) |
+| A death and a power cut, [T4](T04-reboot-after-a-death.md) | The same. But with a store, most of the 30 s are not proven. | Fixed, as bug [1256](../bugs/1256-survivors-are-named-late.md) |
 | [Three of five](T04-three-of-five.md) | Holds for the nodes alone, if the two are cut off before they die. Peers can tell a kill from a power cut. | The proof says so now |
 | A late keyed call, [T7](T07-late-keyed-call.md) | Holds. | |
 | A report after a restore, [T15](T15-ending-below-a-backup.md) | Holds. A backup below the oldest open snapshot would lack commits from before it began. | |

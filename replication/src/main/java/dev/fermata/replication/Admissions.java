@@ -63,6 +63,9 @@ final class Admissions {
     if (admission != null || (follower.storedRound <= fencesRound && entitled)) {
       envelope.setFences(fences);
     }
+    if (admission != null && follower.heldIndex >= admission.index) {
+      envelope.addAllUnheard(leadership.silentMembers());
+    }
     if (admission != null && admission.step == Step.CATCHING_UP) {
       testDisksAfter(admission.round);
     } else if (admission != null) {

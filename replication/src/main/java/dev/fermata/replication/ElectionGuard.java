@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
@@ -13,7 +14,6 @@ import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.Vote;
 import dev.fermata.replication.store.DurableLog;
-import dev.fermata.replication.store.LogEnds;
 import dev.fermata.replication.store.StateStore;
 import dev.fermata.replication.store.Tombstones;
 import io.microraft.model.message.PreVoteRequest;
@@ -24,6 +24,7 @@ import io.microraft.model.message.VoteResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * until they are enough to elect it.
  *
  * <p>Invariant: a candidate wins only with a majority's votes, among which the proven voters and
- * their proxies are enough as {@linkplain Quorums witnesses}; or if the vote is unanimous.
- * Pre-voting is from Ongaro's dissertation on Raft.
+ * their proxies are enough as {@linkplain Quorums witnesses}; or if the vote is unanimous, and its
+ * log has the group's {@link LastMove}. Pre-voting is from Ongaro's dissertation on Raft.
  */
 final class ElectionGuard {
 
@@ -48,7 +49,9 @@ final class ElectionGuard {
   private final Engine engine;
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
-  private final Set<String> grantingNonVoters = new LinkedHashSet<>();
+
+  /** With the start id of each. */
+  private final Map<String, Long> grantingNonVoters = new HashMap<>();
 
   /** For each peer, how many campaigns had begun when it last answered one. */
   private final Map<String, Long> heardIn = new HashMap<>();
@@ -90,9 +93,13 @@ final class ElectionGuard {
     trustedAtCommit = engine.commit();
   }
 
+  boolean wasEverTrusted() {
+    return trustedAtCommit > 0;
+  }
+
   private boolean isTrusted() {
     return trustedAtCommit == engine.commit()
-        || (trustedAtCommit > 0 && !host.enforces(Rule.TRUST_IS_SPENT));
+        || (wasEverTrusted() && !host.enforces(Rule.TRUST_IS_SPENT));
   }
 
   /** Sends MicroRaft's request for a vote or a pre-vote. All voters get the same request object. */
@@ -314,7 +321,7 @@ final class ElectionGuard {
     if (engine.voters().contains(voter)) {
       granted.put(voter, vote);
     } else {
-      grantingNonVoters.add(voter);
+      grantingNonVoters.put(voter, vote.getStart());
     }
     countVotes(vote.hasVote());
   }
@@ -323,7 +330,7 @@ final class ElectionGuard {
     if (host.enforces(Rule.FENCED_VOTES_ARE_DISCARDED)) {
       granted.entrySet().removeIf(it -> guard.incarnations.isFenced(it.getKey(), it.getValue()));
     }
-    if (isWitnessed(binding) || (isUnanimous() && !isMostlyLost())) {
+    if (isWitnessed(binding) || (isUnanimous() && !isMostlyLost() && hasNotMovedSince())) {
       new LinkedHashMap<>(granted).forEach((name, held) -> deliver(name, held, true));
     } else if (hasMajority()) {
       Set<String> proven = provenVoters(binding);
@@ -333,6 +340,13 @@ final class ElectionGuard {
           .filter(voter -> !hasGranted(voter) && !proven.contains(voter))
           .forEach(voter -> guard.stopTokens.stored.askForVote(voter, binding));
     }
+  }
+
+  private boolean hasNotMovedSince() {
+    var starts = new HashSet<>(grantingNonVoters.values());
+    starts.add(guard.envelopes.start);
+    granted.values().forEach(vote -> starts.add(vote.getStart()));
+    return isTrusted() || guard.lastMove.allows(starts);
   }
 
   private boolean hasGranted(String voter) {
@@ -425,7 +439,7 @@ final class ElectionGuard {
   List<String> missingVoters() {
     return unanimityMembers()
         .filter(voter -> !hasGranted(voter))
-        .filter(other -> !grantingNonVoters.contains(other))
+        .filter(other -> !grantingNonVoters.containsKey(other))
         .toList();
   }
 

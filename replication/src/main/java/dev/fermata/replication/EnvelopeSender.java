@@ -37,7 +37,8 @@ final class EnvelopeSender {
   }
 
   Envelope.Builder envelope(int term) {
-    return Envelope.newBuilder()
+    return log.commandAge
+        .tell(Envelope.newBuilder())
         .setStart(start)
         .setRound(++round)
         .setStanding(log.standing())

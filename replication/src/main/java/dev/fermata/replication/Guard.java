@@ -97,12 +97,16 @@ final class Guard implements Engine.Listener {
   final Incarnations incarnations;
   final StopTokens stopTokens;
   final Quorums quorums;
+  final LastMove lastMove;
 
   /** The index above which some member still needs the log, according to the latest leader. */
   long wantedAbove = Long.MAX_VALUE;
 
   /** Whether the latest leader said that this replica is not a voter. */
   boolean toldNonVoter;
+
+  /** The members whose silence may hold up this replica's admission, as the latest leader said. */
+  List<String> unheardByLeader = List.of();
 
   /** The last term whose leader told this replica to take over. */
   int toldToTakeOverIn = -1;
@@ -124,6 +128,7 @@ final class Guard implements Engine.Listener {
     engine = new Engine(host, group, log, owner.applied(), this);
     elections = new ElectionGuard(this);
     stopTokens = new StopTokens(this);
+    lastMove = new LastMove(this);
   }
 
   /** Null unless MicroRaft is the leader. */
@@ -168,6 +173,7 @@ final class Guard implements Engine.Listener {
       return;
     }
     stopTokens.held.onHeardFrom(from, envelope.getStart());
+    log.commandAge.hear(envelope);
     if (envelope.getTestsDisk()) {
       log.testDisk();
     }
@@ -178,6 +184,7 @@ final class Guard implements Engine.Listener {
     int term = envelope.getTerm();
     if ((envelope.hasAppend() || envelope.hasPing()) && term >= log.term()) {
       toldNonVoter = envelope.getToNonVoter();
+      unheardByLeader = envelope.getUnheardList();
     }
     switch (envelope.getBodyCase()) {
       case APPEND -> onAppend(from, term, envelope.getAppend());
@@ -225,7 +232,7 @@ final class Guard implements Engine.Listener {
       engine.tick();
     }
     hasCaughtUp &= engine.leader() != null;
-    elections.tick(storeHasAnswered);
+    elections.tick(lastMove.tick() || storeHasAnswered);
     Leadership leading = leadership();
     if (leading != null) {
       leading.tick();

@@ -81,6 +81,14 @@ final class Leadership {
         .filter(name -> !name.equals(host.self));
   }
 
+  List<String> silentMembers() {
+    long timeout = host.timings.raft().leaderTimeoutMillis;
+    return followers.values().stream()
+        .filter(it -> engine.isMember(it.name) && it.silentMillis(host.now()) >= timeout)
+        .map(it -> it.name)
+        .toList();
+  }
+
   void onUnanimousVote(String voter, Envelope vote) {
     follower(voter).start = vote.getStart();
     follower(voter).admission = new Admission(firstIndex, 0, true);
@@ -277,11 +285,18 @@ final class Leadership {
     if (proven || !host.enforces(Rule.UNPROVEN_DOES_NOT_CONFIRM)) {
       follower.confirmedRound = Math.max(follower.confirmedRound, round);
     }
-    if (proven || (follower.admission != null && follower.admission.unanimous)) {
+    if (proven || (follower.admission != null && follower.admission.unanimous && hearsAll())) {
       follower.countedAt = host.now();
     }
     follower.answeredAt = host.now();
     return true;
+  }
+
+  /**
+   * An admission after a unanimous vote needs all who voted. Without one, this term is of no use.
+   */
+  private boolean hearsAll() {
+    return guard.elections.unanimityMembers().noneMatch(silentMembers()::contains);
   }
 
   /** Notes that stopped voters have answered this round, through the holder of their tokens. */
@@ -447,8 +462,12 @@ final class Leadership {
     return lowest;
   }
 
-  /** Makes MicroRaft step down, by giving it a rejection from the next term. */
   void endTerm() {
-    engine.deliver(RaftMessages.rejected(host.self, term + 1));
+    endTermsUpTo(term);
+  }
+
+  /** Makes MicroRaft step down, by giving it a rejection from the term after this one. */
+  void endTermsUpTo(int last) {
+    engine.deliver(RaftMessages.rejected(host.self, last + 1));
   }
 }

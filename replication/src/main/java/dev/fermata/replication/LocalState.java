@@ -38,7 +38,6 @@ final class LocalState<C extends MessageLite, R> {
 
   private Applier<C, R> applier;
   private UnappliedEntries unapplied;
-  private long lastCommandAtMillis;
 
   /** The end of the committed log. Only during a repair do the unapplied entries end before it. */
   private LogPosition committed;
@@ -72,7 +71,6 @@ final class LocalState<C extends MessageLite, R> {
     log = recovery.replay(this::replay, onDurable);
     applier.store.onFailedRead(resume);
     unapplied = new UnappliedEntries(host, applier, log, resume);
-    lastCommandAtMillis = host.loop.millis();
   }
 
   Applier<C, R> applier() {
@@ -136,7 +134,6 @@ final class LocalState<C extends MessageLite, R> {
     }
     applier.store.onFailedRead(resume);
     unapplied = new UnappliedEntries(host, applier, log, resume);
-    lastCommandAtMillis = host.loop.millis();
   }
 
   /** Trims the log, but keeps the entries above this index if they are wanted. */
@@ -233,6 +230,7 @@ final class LocalState<C extends MessageLite, R> {
     Entry entry = log.recent().get(committed.index() + 1);
     committed = committed.after(entry);
     log.setCommit(committed.index());
+    log.commandAge.onCommitted(committed.index(), entry);
     return entry;
   }
 
@@ -240,9 +238,6 @@ final class LocalState<C extends MessageLite, R> {
     boolean follows = canLead();
     Entry entry = passNextEntry();
     flushes.onCommitted(entry.getSerializedSize());
-    if (entry.getCommandsCount() > 0) {
-      lastCommandAtMillis = host.loop.millis();
-    }
     if (batcher != null) {
       batcher.apply(committed.index(), entry);
     } else if (follows) {
@@ -283,10 +278,6 @@ final class LocalState<C extends MessageLite, R> {
       // The store is now unreadable, which the replica sees when it resumes.
     }
     resume.run();
-  }
-
-  long quietMillis() {
-    return host.loop.millis() - lastCommandAtMillis;
   }
 
   boolean isCongested() {

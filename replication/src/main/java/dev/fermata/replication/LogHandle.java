@@ -199,6 +199,19 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void confirmMove(Runnable confirmed) {
+    ProposalBatcher<C, R> batcher = batcher();
+    if (batcher != null) {
+      batcher.confirmMove(confirmed);
+    }
+  }
+
+  @Override
+  public void noteDown(String voter) {
+    changeMembers(membershipChanger -> membershipChanger.noteDown(voter));
+  }
+
+  @Override
   public void dropAbsent(String voter) {
     changeMembers(membershipChanger -> membershipChanger.dropAbsent(voter));
   }

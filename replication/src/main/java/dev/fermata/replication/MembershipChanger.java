@@ -46,6 +46,10 @@ final class MembershipChanger {
   private List<String> target = List.of();
   private long plannedAt;
   private @Nullable String absent;
+
+  /** Whether a voter has been reported as down since survivors were last considered. */
+  private boolean missesAVoter;
+
   private @Nullable String transferTarget;
   private boolean targetTold;
   private long handOverUntil;
@@ -82,6 +86,15 @@ final class MembershipChanger {
     }
   }
 
+  /** Naming survivors takes nobody's vote, so it need not wait as long as dropping a voter. */
+  void noteDown(String voter) {
+    missesAVoter |=
+        host.settings.trustDiskAfterMillis() == 0
+            && mayNameSurvivors()
+            && goneVoters().size() == engine.voters().size() - engine.majority()
+            && goneVoters().contains(voter);
+  }
+
   /**
    * Makes the third of the target a voter at once, even if it is down, because one of the two is
    * about to stop. Whichever returns first can then go on with the one that stays.
@@ -108,7 +121,7 @@ final class MembershipChanger {
   }
 
   boolean isIdle() {
-    return transferTarget == null && target.isEmpty() && !hasAbsenteeReturned();
+    return transferTarget == null && target.isEmpty() && !missesAVoter && !hasAbsenteeReturned();
   }
 
   boolean isHandingOver() {
@@ -130,7 +143,7 @@ final class MembershipChanger {
     if (changeSurvivors()) {
       return true;
     }
-    if (target.isEmpty()) {
+    if (target.isEmpty() || !couldCommit()) {
       return false;
     }
     Optional<Step> step =
@@ -168,6 +181,12 @@ final class MembershipChanger {
     return transferTarget != null;
   }
 
+  /** A leader may rest on a proxy. No admission passes a change that is not committed. */
+  private boolean couldCommit() {
+    return guard.quorums.reachedByQuorum(it -> it.equals(host.self) || isProvenAndUp(it) ? 1 : 0)
+        > 0;
+  }
+
   private void take(Step step) {
     if (step.mode != ADD_OR_PROMOTE_TO_FOLLOWER) {
       leadership.forget(step.member);
@@ -187,6 +206,8 @@ final class MembershipChanger {
 
   /** Names the bare majority that is left, or ends that, and returns whether it did either. */
   private boolean changeSurvivors() {
+    boolean reportedDown = missesAVoter;
+    missesAVoter = false;
     if (hasAbsenteeReturned()) {
       LOG.info("Group {}: a voter has returned, so any majority is a quorum again", guard.group);
       appendSurvivors(Survivors.newBuilder().setId(host.uniqueNumber()));
@@ -198,17 +219,13 @@ final class MembershipChanger {
         && (named.getIndex() < leadership.firstIndex || guard.quorums.isNamingJudged())) {
       return nameSurvivors(named.getVotersList());
     }
-    if (absent == null
-        || host.tokenStore() == null
-        || (engine.voters().size() != 3 && engine.voters().size() != 5)
-        || named.getVotersCount() > 0) {
+    if ((absent == null && !reportedDown) || !mayNameSurvivors()) {
       return false;
     }
-    List<String> gone =
-        engine.voters().stream().filter(it -> !it.equals(host.self) && hasStayedAway(it)).toList();
+    List<String> gone = goneVoters();
     var left = engine.voters().stream().filter(voter -> !gone.contains(voter)).toList();
     if (left.size() != engine.majority()
-        || !gone.contains(absent)
+        || !(reportedDown || gone.contains(absent))
         || !haveJustAnswered(left.stream())
         || !nameSurvivors(left)) {
       return false;
@@ -223,9 +240,14 @@ final class MembershipChanger {
     return true;
   }
 
-  /** A group of three has only one absentee, for whose time away its caller vouches. */
-  private boolean hasStayedAway(String voter) {
-    return engine.voters().size() == 3 ? isGone(voter) : isLongGone(voter);
+  private boolean mayNameSurvivors() {
+    return host.tokenStore() != null
+        && (engine.voters().size() == 3 || engine.voters().size() == 5)
+        && guard.quorums.survivors().getVotersCount() == 0;
+  }
+
+  private List<String> goneVoters() {
+    return engine.voters().stream().filter(it -> !it.equals(host.self) && isGone(it)).toList();
   }
 
   /** It must be proven, since until then the group may need two survivors alone to admit it. */

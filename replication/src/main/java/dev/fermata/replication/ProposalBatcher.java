@@ -49,6 +49,10 @@ final class ProposalBatcher<C extends MessageLite, R> {
     sendSoon();
   }
 
+  void confirmMove(Runnable confirmed) {
+    guard.lastMove.record(leadership, () -> confirm(confirmed));
+  }
+
   void changeMembers(Consumer<MembershipChanger> request) {
     request.accept(leadership.membershipChanger);
     sendSoon();

@@ -444,7 +444,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   }
 
   long quietMillis() {
-    return state.quietMillis();
+    return log.commandAge.millis();
   }
 
   @Override

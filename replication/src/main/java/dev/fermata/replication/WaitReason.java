@@ -21,6 +21,15 @@ final class WaitReason {
     if (guard.log.isStalled()) {
       return "its disk does not finish a write, so it counts as down";
     }
+    if (leader == null && guard.lastMove.isAheadOfTheLog()) {
+      return "by the token store, its disk is from before the group's last move; waiting to hear from the members that the group has now. If all their disks are lost, run 'fermata unsafe-trust-disk'";
+    }
+    if (leader == null
+        && !guard.lastMove.trouble().isEmpty()
+        && guard.elections.silentVoters().isEmpty()) {
+      return "all replicas are up, and the token store must say whether the group has moved since (%s). If the store is gone for good, start all nodes without --token-store"
+          .formatted(guard.lastMove.trouble());
+    }
     if (guard.log.isProven()) {
       if (leader == null) {
         return election(guard);
@@ -46,8 +55,8 @@ final class WaitReason {
             ? doubt(guard.log.standing(), damage)
             : "the token that it left at its stop is no longer valid, so its disk may be an old copy";
     if (leader != null) {
-      return "%s; catching up with %s, which must also hear from %s"
-          .formatted(doubt, leader, neededForAdmission(guard));
+      return "%s; catching up with %s, which must also hear from %s%s"
+          .formatted(doubt, leader, neededForAdmission(guard), unheard(guard));
     }
     if (guard.isHeldAsLoneVoter()) {
       return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"
@@ -90,6 +99,14 @@ final class WaitReason {
     return guard.engine.isVoter()
         ? "a proven majority"
         : "a proven majority, and every member that stays and is not long gone";
+  }
+
+  private static String unheard(Guard guard) {
+    var others = guard.unheardByLeader.stream().filter(it -> !it.equals(guard.host.self)).toList();
+    return others.isEmpty()
+        ? ""
+        : "; no word yet from %s. Bring each back, or start a blank node under the id of one that is gone for good"
+            .formatted(String.join(", ", others));
   }
 
   private static String keeperOfTrustedDisk(String keeper) {

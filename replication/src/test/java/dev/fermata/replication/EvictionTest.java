@@ -205,8 +205,11 @@ class EvictionTest {
     stopInTurn("ABC");
     s.store.reachable = false;
     bringBack("ABC");
+    assertThat(s.runUntil(s::awaitsTheLastMove, 8000)).isTrue();
+    s.store.tellsOfMoves = true;
     s.expectWhole("ABC");
 
+    s.store.tellsOfMoves = false;
     stopInTurn("CB");
     bringBack("C");
     assertThat(s.writeOn("AC")).isTrue();

@@ -149,6 +149,9 @@ final class EvictionWalk extends World {
   /** Plays the control group and the clients. */
   private void steer() {
     scheduler.after(100, this::steer);
+    if (healed && awaitsTheLastMove()) {
+      store.tellsOfMoves = true;
+    }
     suspects.removeIf(server -> server.isProven() && !server.isSuperseded());
     leaders().forEach(leader -> leader.loop.soon(() -> request(leader)));
   }

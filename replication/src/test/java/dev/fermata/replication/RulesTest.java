@@ -87,6 +87,8 @@ class RulesTest {
       case FIFTH_VOTER_WAITS_FOR_ALL ->
           new Scenario(3, RulesTest::isolatedVoterMeetsTwoOldDisks, "lost write");
       case RETURNER_REMEMBERS -> new Scenario(3, RulesTest::laggardMeetsReturner, "lost write");
+      case UNANIMITY_ASKS_FOR_THE_LAST_MOVE ->
+          new Scenario(3, LastMoveTest::formerMembersReturnOnOldDisks, "lost write");
       case TRUST_IS_SPENT ->
           new Scenario(3, RulesTest::bothAreWipedLongAfterADiskWasTrusted, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->

@@ -17,10 +17,14 @@ final class SlowStore implements ObjectStore {
   boolean losesAnswers;
   int maxDelayMillis = 20;
 
+  /** Whether a group's last move can be read even while nothing else can. */
+  boolean tellsOfMoves;
+
   /** While it is not, its users reach the bare mount point, which is a store of its own. */
   boolean mounted = true;
 
   private SlowStore mountPoint;
+  private boolean hasToldOfAMove;
 
   private final World world;
   private final Map<String, byte[]> objects = new HashMap<>();
@@ -50,8 +54,9 @@ final class SlowStore implements ObjectStore {
   private <T> Runnable attempt(
       Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
     try {
-      T result = reachable ? work.apply(mounted ? this : mountPoint()) : null;
-      return reachable && !losesAnswers
+      hasToldOfAMove = false;
+      T result = reachable || tellsOfMoves ? work.apply(mounted ? this : mountPoint()) : null;
+      return (reachable && !losesAnswers) || hasToldOfAMove
           ? () -> then.accept(result)
           : () -> failed.accept("timed out");
     } catch (Unavailable e) {
@@ -61,17 +66,27 @@ final class SlowStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) {
+    hasToldOfAMove = tellsOfMoves && name.endsWith("last-move");
+    requireReach();
     return objects.get(name);
   }
 
   @Override
   public boolean create(String name, byte[] content) {
+    requireReach();
     return twice(() -> objects.putIfAbsent(name, content) == null);
   }
 
   @Override
   public boolean compareAndSet(String name, byte[] expected, byte[] content) {
-    return twice(() -> Arrays.equals(get(name), expected) && objects.put(name, content) != null);
+    return twice(
+        () -> Arrays.equals(objects.get(name), expected) && objects.put(name, content) != null);
+  }
+
+  private void requireReach() {
+    if (!reachable && !hasToldOfAMove) {
+      throw new Unavailable("timed out", null);
+    }
   }
 
   private boolean twice(BooleanSupplier write) {

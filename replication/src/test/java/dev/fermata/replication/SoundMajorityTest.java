@@ -261,4 +261,44 @@ class SoundMajorityTest {
   private List<Server> all(String names) {
     return Script.names(names).stream().map(s::server).toList();
   }
+
+  /** Nobody is admitted yet, so the leader can commit nothing. */
+  @Test
+  void allNameAVoterThatDiesJustAfterAUnanimousVote() {
+    s.links =
+        (from, _, sent) ->
+            from == s.a
+                || sent.hasPreVote()
+                || sent.hasVote()
+                || (from == s.b && !sent.hasPreVoteRequest());
+    all("ABC").forEach(server -> server.restart(MemoryDisk::cutPower));
+    assertThat(s.runUntil(s.a::isProven, 8000)).isTrue();
+    s.c.stop(MemoryDisk::wipe);
+    s.connectAll();
+    s.runFor(10_000);
+    for (Server server : all("AB")) {
+      assertThat(server.report().waitingFor()).contains("yet from C.", "blank node");
+    }
+
+    s.c.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  /** B's proxy keeps A in the lead, but the admission of C must hear the learner too. */
+  @Test
+  void aReplicaNamesTheMemberThatItsAdmissionWaitsFor() {
+    s.c.stop(MemoryDisk::cutPower);
+    s.d.open(false);
+    s.links = (_, to, sent) -> !(to == s.d && sent.hasAppend());
+    s.a.hashMachine.log.moveTo(Script.names("ACD"));
+    s.runFor(2000);
+    s.stopCleanly(s.b);
+    s.d.stop(MemoryDisk::wipe);
+    s.c.start(false);
+    s.runFor(10_000);
+    assertThat(s.c.report().waitingFor()).containsPattern("no word yet from [B, ]*D.*blank node");
+
+    s.d.start(false);
+    assertThat(s.writeOn("AC")).isTrue();
+  }
 }

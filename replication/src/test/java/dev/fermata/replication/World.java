@@ -189,4 +189,11 @@ abstract class World {
       servers.forEach(server -> System.out.println("    ## " + server));
     }
   }
+
+  /** Whether a replica says that a unanimous vote lacks only the token store's word. */
+  boolean awaitsTheLastMove() {
+    return servers.stream()
+        .filter(server -> server.hashMachine != null)
+        .anyMatch(server -> server.report().waitingFor().contains("the token store must say"));
+  }
 }

@@ -26,7 +26,6 @@ import dev.fermata.node.storage.Storage;
 import dev.fermata.replication.store.Lineage;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Commands;
-import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -48,7 +47,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * README beside the fixtures says what they hold.
  */
 class OldReleasesIT {
-  private static final String SLIGHTLY_LATE = "a deadline that is a few seconds later";
   private static final Path FIXTURES = Path.of("src/test/resources/releases");
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -88,7 +86,6 @@ class OldReleasesIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be"})
-  @KnownBug(number = 1319, failsWith = SLIGHTLY_LATE, always = false)
   void itsFoldersOpenInPlace(String release) throws IOException {
     unpack(release);
 
@@ -200,8 +197,7 @@ class OldReleasesIT {
     Await.require("its load", () -> client.status("listening").resumes() > 0);
 
     var after = deadlineOf("listening");
-    assertThat(after).isBetween(before.minusSeconds(1), before.plusSeconds(10));
-    assertThat(after).as(SLIGHTLY_LATE).isCloseTo(before, within(Duration.ofSeconds(1)));
+    assertThat(after).isCloseTo(before, within(Duration.ofSeconds(1)));
   }
 
   private Instant deadlineOf(String id) {

@@ -5,6 +5,7 @@ import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -28,6 +29,10 @@ final class DowntimeTracker {
         downMillis.merge(node, ControlTimings.TICK_MILLIS, Long::sum);
       }
     }
+  }
+
+  Set<String> down() {
+    return downMillis.keySet();
   }
 
   /** One of these voters that has been down for at least the limit, if any has. */

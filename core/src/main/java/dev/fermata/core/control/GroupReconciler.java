@@ -146,6 +146,7 @@ public final class GroupReconciler {
     if (!stopping || log.report().voters().size() == 2) {
       reconcileMembers(log, now, info);
     }
+    downtime.down().forEach(log::noteDown);
     if (!stopping && !info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
@@ -169,7 +170,7 @@ public final class GroupReconciler {
     boolean isSaved = info.getWantedCount() > 1 || savedVersion >= info.getSince();
     if (owesReport && isSaved && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
-      log.confirm(() -> report(log, now, info));
+      log.confirmMove(() -> report(log, now, info));
     }
   }
 

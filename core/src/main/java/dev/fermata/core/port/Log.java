@@ -73,7 +73,7 @@ public interface Log<C, R> {
   long backlogBytes();
 
   /**
-   * The time since this replica last learned of a committed command, which is at most that
+   * The time since a running replica first got the last committed command, which is at most that
    * command's age. A state machine cannot measure this itself, since it may be given its commands
    * late.
    */
@@ -149,11 +149,24 @@ public interface Log<C, R> {
   void moveTo(List<String> voters);
 
   /**
+   * Like {@link #confirm}, for the end of a move. It first tells the token store, if there is one,
+   * so that the disks of the members that have left can never elect a leader.
+   */
+  default void confirmMove(Runnable confirmed) {
+    confirm(confirmed);
+  }
+
+  /**
+   * On the leader, again and again while the view has a voter as down. With a token store, a bare
+   * majority of three or five becomes the survivors, of which one can then reboot.
+   */
+  default void noteDown(String voter) {}
+
+  /**
    * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The
    * two that remain then each have every commit, so either can reboot. {@code moveTo} adds the
    * voter again once it answers; until then it cannot replace either. With a token store nobody is
-   * dropped: a bare majority of three or five becomes the survivors, of which one can then reboot.
-   * Idempotent.
+   * dropped, and this does what {@link #noteDown} does. Idempotent.
    */
   default void dropAbsent(String voter) {}
 

@@ -83,6 +83,8 @@ public enum Rule {
    * A replica that left and was added again refuses the candidates that its old log would refuse.
    */
   RETURNER_REMEMBERS,
+  /** With a token store, old disks of members that have left are not unanimous among themselves. */
+  UNANIMITY_ASKS_FOR_THE_LAST_MOVE,
   /** An operator's trust in a disk covers one loss, and ends when the group commits again. */
   TRUST_IS_SPENT,
   /** An unproven follower receives the log, but its acknowledgements commit nothing. */

@@ -8,6 +8,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
+import dev.fermata.replication.disk.Checksummed;
+import dev.fermata.replication.disk.LogEnds;
+import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.Survivors;
 import java.util.Optional;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one node's stop tokens in an object store, which can confirm them when no peer can. Each
  * replica has one object, which also holds its proxy. The store also settles, once, whether a
- * naming of survivors holds.
+ * naming of survivors holds, and knows where each group last moved.
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
  * a write that arrives late cannot bring back a token that has been spent.
@@ -186,14 +189,54 @@ public final class TokenStore {
         failed);
   }
 
+  /** Calls back with the end of the group's log after its last move, or with an empty one. */
+  public void readLastMove(int group, Consumer<Candidacy> then, Consumer<String> failed) {
+    String name = lastMoveOf(group);
+    stores.use(url, store -> parseMove(store.get(name)), then, failed);
+  }
+
+  /** Raises that end to at least the given one, and calls back with the result. */
+  public void recordMove(
+      int group, Candidacy end, Consumer<Candidacy> then, Consumer<String> failed) {
+    String name = lastMoveOf(group);
+    stores.use(url, store -> raise(store, name, end), then, failed);
+  }
+
+  private static Candidacy raise(ObjectStore store, String name, Candidacy end) {
+    byte[] earlier = store.get(name);
+    Candidacy recorded = parseMove(earlier);
+    if (!LogEnds.isBehind(recorded, end.getLastTerm(), end.getLast())) {
+      return recorded;
+    }
+    if (!write(store, name, earlier, Checksummed.seal(end))) {
+      throw new ObjectStore.Unavailable("another write came first", null);
+    }
+    return end;
+  }
+
+  private static Candidacy parseMove(byte @Nullable [] content) {
+    Candidacy end =
+        content == null
+            ? Candidacy.getDefaultInstance()
+            : Checksummed.open(content, Candidacy.parser());
+    if (end == null) {
+      throw new ObjectStore.Unavailable("its record of a move is damaged", null);
+    }
+    return end;
+  }
+
   private static Optional<StoredProxy> replace(ObjectStore store, String name, String line) {
     byte[] earlier = store.get(name);
     Token next = Token.parse(earlier).endedBy(line);
-    byte[] content = next.bytes();
+    return write(store, name, earlier, next.bytes()) ? Optional.of(next.stored) : Optional.empty();
+  }
+
+  private static boolean write(
+      ObjectStore store, String name, byte @Nullable [] earlier, byte[] content) {
     boolean replaced =
         earlier == null ? store.create(name, content) : store.compareAndSet(name, earlier, content);
     requireRefusal(store, name, content);
-    return replaced ? Optional.of(next.stored) : Optional.empty();
+    return replaced;
   }
 
   /** Creates an object that exists, since some services accept a write whatever its condition. */
@@ -209,6 +252,10 @@ public final class TokenStore {
 
   private String registrationOf(int group, long naming) {
     return folderOf(group) + "naming-" + naming;
+  }
+
+  private String lastMoveOf(int group) {
+    return folderOf(group) + "last-move";
   }
 
   private String nameOf(int group, String owner) {

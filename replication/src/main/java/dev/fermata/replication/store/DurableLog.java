@@ -44,6 +44,8 @@ public final class DurableLog {
     boolean handedOver;
   }
 
+  public final CommandAge commandAge;
+
   private final Host host;
   private final int group;
   private final Runnable afterSync;
@@ -67,6 +69,7 @@ public final class DurableLog {
     this.group = group;
     this.afterSync = afterSync;
     this.head = head.toBuilder();
+    commandAge = new CommandAge(host.loop, head.getCommit());
     start = host.uniqueNumber();
     Mark onMachine = host.disk.mark(group);
     serial = Math.max(head.getMark().getSerial(), onMachine == null ? 0 : onMachine.getSerial());
@@ -334,6 +337,7 @@ public final class DurableLog {
     unsyncedBytes += sealed.size();
     head.setLast(index).setLastTerm(entry.getTerm()).setBytes(head.getBytes() + sealed.size());
     recent.add(entry);
+    commandAge.onAppended(entry);
     appendedAt = host.now();
   }
 
@@ -351,6 +355,7 @@ public final class DurableLog {
 
   /** Empties the log, to go on from a copied state. */
   public void restartAfter(Point point) {
+    commandAge.restartAt(point.getIndex());
     long index = point.getIndex();
     distrustFrom(commit() + 1);
     head.setFloor(index).setCommit(index).setLast(index).setLastTerm(point.getTerm()).setBytes(0);

@@ -1,5 +1,6 @@
 package dev.fermata.replication.store;
 
+import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.LogHead;
 import dev.fermata.replication.schema.LogHeadOrBuilder;

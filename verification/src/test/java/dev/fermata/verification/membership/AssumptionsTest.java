@@ -65,9 +65,8 @@ class AssumptionsTest {
     assertNoStaleRead("n1");
   }
 
-  /** The store could have been told of each change of members. */
+  /** The store is told of each move. */
   @Test
-  @KnownBug(number = 1255, failsWith = STALE)
   void norDoesItWithATokenStore() {
     fleet = Fleet.withTokenStore(3, 1);
     anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs();
@@ -184,9 +183,8 @@ class AssumptionsTest {
     assertReadable(1);
   }
 
-  /** Five seconds would have been enough to name the two as survivors. */
+  /** Five seconds are enough to name the two as survivors. */
   @Test
-  @KnownBug(number = 1256, failsWith = READABLE)
   void soTheyDoWithATokenStore() {
     fleet = Fleet.withTokenStore(3, 1);
     twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied();

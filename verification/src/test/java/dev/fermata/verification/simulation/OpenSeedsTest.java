@@ -2,7 +2,6 @@ package dev.fermata.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.verification.known.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,6 @@ class OpenSeedsTest {
   static final Set<Long> SEEDS = Set.of(1696L);
 
   @Test
-  @KnownBug(number = 1318, failsWith = "must also hear from every other member")
   void aGroupNamesTheLostNodeThatItWaitsFor() {
     assertPasses(1696);
   }

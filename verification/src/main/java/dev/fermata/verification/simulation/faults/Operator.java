@@ -26,7 +26,7 @@ final class Operator {
   private static final long TRUST_AFTER_MILLIS = 30_000;
 
   private static final Pattern AWAITED_FOR_PROOF =
-      Pattern.compile("(?:no vote yet from|It needs) ([^.]+)\\. .*blank node");
+      Pattern.compile("(?:no (?:vote|word) yet from|It needs) ([^.]+)\\. .*blank node");
   private static final Pattern HOLDER = Pattern.compile("for (\\S+), which holds its token");
   private static final Pattern HOLDERS_OF_A_TRUSTED_DISK = Pattern.compile("but (.+) must give up");
   private static final Pattern AWAITED = Pattern.compile("waiting to hear from (.+), or for");

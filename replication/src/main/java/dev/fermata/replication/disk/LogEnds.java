@@ -1,4 +1,4 @@
-package dev.fermata.replication.store;
+package dev.fermata.replication.disk;
 
 import dev.fermata.replication.schema.Candidacy;
 
