@@ -118,6 +118,11 @@ public final class PromoteCommand implements Callable<Integer> {
       Output.tell(
           "The old cluster's release has no lease. It serves reads, and takes writes until it reaches the store: make sure that it is stopped.");
     }
+    if (promotion.last().getCallsOut() > 0) {
+      Output.tell(
+          "Calls that had no response by the old cluster's last cut: %d. Here a once call of those is lost, and a keyed one is sent again.",
+          promotion.last().getCallsOut());
+    }
     var waived = promotion.last().getWaivedList().stream().map(Namespace.DEFAULT::label).toList();
     if (!waived.isEmpty()) {
       Output.tell("For the services %s only: %s", waived, RestoreCommand.PAUSES);

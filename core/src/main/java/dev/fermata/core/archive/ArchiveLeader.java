@@ -51,12 +51,21 @@ public final class ArchiveLeader {
     /** The version of the view that made it read-only, once it is at rest; or else 0. */
     long quietSince();
 
+    /** How many of its calls await a response. */
+    long callsOut();
+
     /** Calls back once their services' rates allow these calls. */
     void pace(List<Intent> calls, Runnable then);
   }
 
   private record Round(
-      OpenCut request, long ticket, long index, Cuts.Cut cut, long atMillis, long quietSince) {}
+      OpenCut request,
+      long ticket,
+      long index,
+      Cuts.Cut cut,
+      long atMillis,
+      long quietSince,
+      long callsOut) {}
 
   private final int shard;
   private final Host host;
@@ -262,10 +271,14 @@ public final class ArchiveLeader {
               log.appliedIndex(),
               cuts.open(),
               loop.millis(),
-              host.quietSince());
+              host.quietSince(),
+              host.callsOut());
     }
     var opened =
-        ArchiveResponse.newBuilder().setTicket(round.ticket).setQuietSince(round.quietSince);
+        ArchiveResponse.newBuilder()
+            .setTicket(round.ticket)
+            .setQuietSince(round.quietSince)
+            .setCallsOut(round.callsOut);
     reply.accept(opened.setShards(host.shardsAtLastSplit()).build());
   }
 

@@ -36,11 +36,15 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: a cut is opened only after the one before it is known to be in the archive, and
  * shards are told that it is written only once this very try has created it.
  *
- * <p>Invariant: a fenced cluster adds one cut at most, which was opened with every shard at rest.
+ * <p>Invariant: a fenced cluster adds only cuts that were opened with every shard at rest, and each
+ * has fewer calls out than the one before.
  */
 final class Cutter {
   private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
   private static final long WARN_EVERY_MILLIS = 10_000;
+
+  /** A promotion needs a gap between two cuts to end the chain, however far away it is. */
+  private static final long BETWEEN_COMPLETE_CUTS_MILLIS = 4_000;
 
   private final Router router;
   private final Loop loop;
@@ -66,6 +70,8 @@ final class Cutter {
   private boolean busy;
   private long beganAtMillis;
   private long warnAtMillis;
+  private long appendedAtMillis;
+  private long settingsKnownAtMillis;
 
   Cutter(
       Router router,
@@ -125,8 +131,19 @@ final class Cutter {
         : isWanted(wanted);
   }
 
-  private static boolean isLast(ArchiveCut cut) {
-    return cut.getComplete() || cut.getEnd() != ArchiveCut.End.NONE;
+  /** The responses to a fenced cluster's last calls are of use for as long as a promotion waits. */
+  private boolean isLast(ArchiveCut cut) {
+    boolean awaitsResponses =
+        cut.getCallsOut() > 0
+            && isFenced()
+            && loop.millis() - settingsKnownAtMillis < Promotion.WAIT.toMillis();
+    return (cut.getComplete() && !awaitsResponses) || cut.getEnd() != ArchiveCut.End.NONE;
+  }
+
+  private boolean isWorthAnother(ArchiveCut complete, long callsOut) {
+    return callsOut == 0
+        || (callsOut < complete.getCallsOut()
+            && loop.millis() - appendedAtMillis >= BETWEEN_COMPLETE_CUTS_MILLIS);
   }
 
   private boolean isFenced() {
@@ -138,6 +155,7 @@ final class Cutter {
     if (!wanted.equals(settings)) {
       latest = null;
       settings = wanted;
+      settingsKnownAtMillis = loop.millis();
     }
     if (!hasWork(settings)) {
       end("");
@@ -212,10 +230,17 @@ final class Cutter {
             end("the cluster is fenced, and has yet to come to rest");
             return;
           }
+          long callsOut =
+              isFenced() ? opened.stream().mapToLong(ArchiveResponse::getCallsOut).sum() : 0;
+          if (previous.getComplete() && !isWorthAnother(previous, callsOut)) {
+            end("");
+            return;
+          }
 
           var cut =
               ArchiveCut.newBuilder()
                   .setComplete(isFenced())
+                  .setCallsOut(callsOut)
                   .setNumber(open.getNumber())
                   .setManifest(Backups.manifest(router.view()))
                   .setStoreIdentity(storeIdentity)
@@ -268,6 +293,7 @@ final class Cutter {
       return;
     }
     latest = cut;
+    appendedAtMillis = loop.millis();
     scrubber.onCut(settings.getUrl(), cut);
     end("");
     for (int shard = 0; shard < opened.size(); shard++) {

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.ArchiveMark;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.LetGo;
+import dev.fermata.core.schema.ServiceCensus;
 import java.util.List;
 
 /** Adapts a shard and its leader's term to what {@link ArchiveLeader} needs. */
@@ -60,6 +61,11 @@ record ArchiveHost(Shard shard, Term term, HomeLeader home, WriteGate gate)
   @Override
   public long quietSince() {
     return gate.quietSince(home.committing(), home.services());
+  }
+
+  @Override
+  public long callsOut() {
+    return home.services().stream().mapToLong(ServiceCensus::getInFlight).sum();
   }
 
   @Override

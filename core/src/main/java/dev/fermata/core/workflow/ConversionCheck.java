@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.OpenCall;
+import dev.fermata.core.schema.SentKeys;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,7 +52,7 @@ public final class ConversionCheck {
    */
   public static Optional<String> obstacle(Program program, MigrationQuestion question) {
     var check = new ConversionCheck(program, question);
-    return check.difference().or(check::debt).or(check::doubt);
+    return check.difference().or(check::debt).or(check::doubt).or(check::earlierAttempts);
   }
 
   private Optional<String> difference() {
@@ -80,6 +81,15 @@ public final class ConversionCheck {
         || run.inputs().anyListens()
         || run.transcript().lacksATimeout()
         || run.outputs().lacksACall();
+  }
+
+  /** Its release has listed every deed that they sent, even one that was refused. */
+  private Optional<String> earlierAttempts() {
+    var sent = question.getHistory().getStart().getRun().getSentKeys();
+    return sent.getBinding() || sent.equals(SentKeys.getDefaultInstance())
+        ? Optional.empty()
+        : Optional.of(
+            "Its consumer's earlier attempts at its tuple have sent deeds. It may be paused as conflict or already-sent.");
   }
 
   private MigrationVerdict verdict() {
@@ -129,8 +139,11 @@ public final class ConversionCheck {
             "It no longer makes %s as it did, so that could be repeated.".formatted(nameOf(call)));
   }
 
+  /** No vote is taken on trial. One that the program no longer asks for is simply released. */
   private List<CallFacts> unmade() {
-    return MigrationCheck.unmade(execution, question.getHistory());
+    return MigrationCheck.unmade(execution, question.getHistory()).stream()
+        .filter(it -> !it.getPrepare().getAtCommit())
+        .toList();
   }
 
   /**

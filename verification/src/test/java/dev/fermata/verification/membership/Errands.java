@@ -42,6 +42,11 @@ final class Errands {
   }
 
   @Workflow
+  public static void wire(Flow flow, Errand errand) {
+    flow.call(ONCE, order(flow));
+  }
+
+  @Workflow
   public static void reminder(Flow flow, Errand errand) {
     flow.sleep(Duration.ofSeconds(errand.seconds()));
     flow.callAfterCommit(AFTER, order(flow));

@@ -1,5 +1,6 @@
 package dev.fermata.verification.membership;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -18,6 +20,7 @@ import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,6 +86,34 @@ class FenceTest {
         .containsAll(acknowledged)
         .hasSizeGreaterThan(40);
     assertThat(promote("standby", outside.clock.getAsLong()).losesNothing()).isTrue();
+  }
+
+  @Test
+  void andTheResponsesThatComeWhileThePromotionWaits() {
+    var responds = new HashMap<String, Consumer<CallTransport.Result>>();
+    old.fleet.services =
+        loop ->
+            (post, then) -> responds.put(post.workflow(), it -> loop.soon(() -> then.accept(it)));
+    old.fleet.machines.keySet().forEach(old.fleet::kill);
+    old.fleet.machines.keySet().forEach(old.fleet::start);
+    old.awaitCuts();
+    List.of("slow", "slower", "silent").forEach(id -> old.submit(id, "wire", 0, _ -> {}));
+    old.fleet.awaitThat("the calls are out", () -> responds.size() == 3);
+
+    Promotion.begin(old.archive, "standby", outside.clock.getAsLong(), NO_WORD);
+    for (var id : List.of("slow", "slower")) {
+      old.fleet.scheduler.runFor(10_000);
+      requireNonNull(responds.get(id))
+          .accept(new CallTransport.Responded(200, ByteString.copyFromUtf8("{}")));
+    }
+    old.fleet.scheduler.runFor(5_000);
+    var heir = Region.standby(2, outside).promoted();
+    heir.fleet.scheduler.runFor(20_000);
+
+    assertThat(List.of("slow", "slower", "silent"))
+        .map(id -> heir.status(id).getEnding().getCommitted())
+        .containsExactly(true, true, false);
+    assertThat(promote("standby", outside.clock.getAsLong()).last().getCallsOut()).isOne();
   }
 
   @Test
