@@ -169,24 +169,12 @@ public final class ArchiveLeader {
 
   /** Tells the home which of a lost sender's deeds cannot have left. Propose it at once. */
   public Reclaim withHeldDeeds(Reclaim loss) {
-    return proposed.hasRule()
-        ? loss.toBuilder()
-            .setDeedRule(proposed.getRule())
-            .setRuleSince(proposed.getRuleSince())
-            .build()
-        : loss;
+    return MarkTimes.withHeldDeeds(loss, proposed);
   }
 
   private void logMark(ArchiveMark mark, Runnable applied) {
     if (mark.getSettingsSince() >= proposed.getSettingsSince()) {
-      // Under another rule, any deed may have left without a cut.
-      boolean sameRule = proposed.hasRule() && proposed.getRule().equals(mark.getRule());
-      boolean sameCut = proposed.getWrittenCut() == mark.getWrittenCut();
-      proposed =
-          mark.toBuilder()
-              .setWrittenSince(sameCut ? proposed.getWrittenSince() : host.shardTime())
-              .setRuleSince(sameRule ? proposed.getRuleSince() : host.shardTime())
-              .build();
+      proposed = MarkTimes.following(proposed, mark, host.shardTime());
     }
     host.log(proposed, applied);
   }
