@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Suspendable {
   private final String hash;
+  private final long fileBytes;
   private final List<Class<?>> classes;
   private final List<Location> waitLocations;
   private final List<HostCall> hostCalls;
@@ -40,7 +41,8 @@ public final class Suspendable {
   private final List<Problem> objections;
   private final List<Problem> sharedState;
 
-  private Suspendable(byte[] hash, Loader loader) {
+  private Suspendable(byte[] hash, long fileBytes, Loader loader) {
+    this.fileBytes = fileBytes;
     this.hash = HexFormat.of().formatHex(hash);
     classes = loader.classes().stream().filter(type -> !type.isSynthetic()).toList();
     waitLocations = loader.waitLocations();
@@ -57,7 +59,7 @@ public final class Suspendable {
    * @throws ProgramRefusedException with every problem that was found
    */
   public static Suspendable load(ClassFiles files, Host host) {
-    return new Suspendable(files.hash(), new Loader(files, host));
+    return new Suspendable(files.hash(), files.size(), new Loader(files, host));
   }
 
   /**
@@ -71,6 +73,11 @@ public final class Suspendable {
   /** The objections under which it must not even run, since its runs could share a value. */
   public List<Problem> sharedState() {
     return sharedState;
+  }
+
+  /** The size of its classes and resources, which stay on the heap. */
+  public long fileBytes() {
+    return fileBytes;
   }
 
   /** The SHA-256 of the program's classes, in hex. */

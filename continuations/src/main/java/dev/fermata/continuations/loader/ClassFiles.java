@@ -54,6 +54,13 @@ public final class ClassFiles {
     return result;
   }
 
+  public long size() {
+    return Stream.of(files, resources)
+        .flatMap(it -> it.values().stream())
+        .mapToLong(it -> it.length)
+        .sum();
+  }
+
   /**
    * Unpacks a JAR.
    *

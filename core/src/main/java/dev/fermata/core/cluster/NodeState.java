@@ -91,7 +91,7 @@ public final class NodeState {
     this.timings = timings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;
-    this.programs = new ProgramCache(settings.loader());
+    this.programs = new ProgramCache(settings.loader(), settings.budgets().heapBytes());
     this.listener = listener;
     this.routing = new Router.Shared(timings, settings.shard().monitor());
     this.saved = converted(readRecord(records::read, self.getNode()), records);

@@ -11,6 +11,17 @@ import java.util.function.Consumer;
  * Fetches a JAR from the shards that store it, trying the next if one is silent or lacks a chunk.
  */
 final class Download {
+  /** Lets a node hold only one large JAR that is still arriving. */
+  interface Turn {
+    Turn ALWAYS = () -> true;
+
+    /** Takes the turn, or keeps it. Returns false if another has it. */
+    boolean take();
+
+    default void end() {}
+  }
+
+  private static final int SMALL_BYTES = 1 << 20;
 
   private final Router router;
   private final Loop loop;
@@ -18,13 +29,15 @@ final class Download {
   private final Consumer<ByteString> then;
   private final List<Integer> groups;
   private final int firstGroup;
+  private final Turn turn;
   private ByteString jar = ByteString.EMPTY;
   private int index;
   private int failures;
   private Loop.Timer timeout = () -> {};
   private Runnable stopAsking = () -> {};
 
-  Download(Router router, Loop loop, ByteString hash, Consumer<ByteString> then) {
+  Download(Router router, Loop loop, ByteString hash, Turn turn, Consumer<ByteString> then) {
+    this.turn = turn;
     this.router = router;
     this.loop = loop;
     this.hash = hash;
@@ -34,6 +47,19 @@ final class Download {
   }
 
   void fetch() {
+    if (jar.size() >= SMALL_BYTES) {
+      // Set first, so that whoever is asked for the turn can cancel the download.
+      timeout = loop.after(loop.timings().request().downloadTurnMillis, this::fetch);
+      if (!turn.take()) {
+        return;
+      }
+      timeout.cancel();
+    }
+    ask();
+  }
+
+  /** A silent shard ends the turn, so that it holds up no other JAR. */
+  private void ask() {
     int group = groups.get((firstGroup + failures) % groups.size());
     var pending =
         router.ask(group, Jars.fetch(hash, index), response -> receive(response.getProgram()));
@@ -43,8 +69,9 @@ final class Download {
             loop.timings().request().download.millisAfter(failures / groups.size()),
             () -> {
               pending.cancel();
+              turn.end();
               failures++;
-              fetch();
+              ask();
             });
   }
 

@@ -21,6 +21,38 @@ import org.slf4j.LoggerFactory;
 public final class ProgramLoader {
   private static final Logger LOG = LoggerFactory.getLogger(ProgramLoader.class);
 
+  /** One JAR on its way into the cache. A large one keeps the node's turn until it is there. */
+  private final class Loading implements Download.Turn {
+    final ByteString hash;
+    final Download download;
+
+    Loading(ByteString hash) {
+      this.hash = hash;
+      download = new Download(router, loop, hash, this, jar -> open(hash, jar, this));
+    }
+
+    @Override
+    public boolean take() {
+      var loadedMeanwhile = cache.find(hash);
+      if (loadedMeanwhile == null && (!cache.hasBeenFull() || isAwaited(hash))) {
+        return cache.takeTurn(this);
+      }
+      download.cancel();
+      end();
+      if (loadedMeanwhile == null) {
+        waiting.remove(hash);
+      } else {
+        deliver(loadedMeanwhile);
+      }
+      return false;
+    }
+
+    @Override
+    public void end() {
+      cache.endTurn(this);
+    }
+  }
+
   private final Router router;
   private final Loop loop;
   private final ProgramCache cache;
@@ -58,19 +90,21 @@ public final class ProgramLoader {
   /** Loads the deployed programs before a workflow has to wait for one. */
   public void prefetch(View view) {
     var deployed = new TreeMap<>(view.getTypesMap()).values().stream().distinct().toList();
-    if (deployed.size() > ProgramCache.MAX_PROGRAMS) {
+    if (deployed.size() > ProgramCache.MAX_PROGRAMS || cache.hasBeenFull()) {
       return; // They would only push out those that are in use, at each new view.
     }
     for (var hash : deployed) {
-      if (!waiting.containsKey(hash)) {
-        load(hash, _ -> {});
+      if (!hash.isEmpty()
+          && find(hash) == null
+          && waiting.putIfAbsent(hash, new ArrayList<>()) == null) {
+        fetch(hash);
       }
     }
   }
 
   /** Fetches a program's JAR without caching it. Returns a task that cancels the download. */
   public Runnable download(ByteString hash, Consumer<ByteString> then) {
-    var download = new Download(router, loop, hash, then);
+    var download = new Download(router, loop, hash, Download.Turn.ALWAYS, then);
     download.fetch();
     return download::cancel;
   }
@@ -84,21 +118,27 @@ public final class ProgramLoader {
 
   private void fetch(ByteString hash) {
     if (Views.isBootstrapped(router.view())) {
-      new Download(router, loop, hash, jar -> open(hash, jar)).fetch();
+      new Loading(hash).download.fetch();
     } else {
       loop.after(loop.timings().request().loadRetryMillis, () -> fetch(hash));
     }
   }
 
-  private void open(ByteString hash, ByteString jar) {
+  private boolean isAwaited(ByteString hash) {
+    return !waiting.getOrDefault(hash, List.of()).isEmpty();
+  }
+
+  private void open(ByteString hash, ByteString jar, Download.Turn turn) {
     var loadedMeanwhile = cache.find(hash);
     if (loadedMeanwhile != null) {
+      turn.end();
       deliver(loadedMeanwhile);
       return;
     }
     loop.offload(
         () -> cache.open(jar),
         loadResult -> {
+          turn.end();
           switch (loadResult) {
             case LoadResult.Accepted(var program) when program.hash().equals(hash) ->
                 deliver(cache.keep(program));

@@ -32,6 +32,7 @@ public final class Supervision {
   private boolean sandboxed;
   private boolean needsSecondTry;
   private int crashes;
+  private long programBytes;
   private String lastLocation = "";
 
   /** The line at which it last ran out of CPU time, or empty if its last stop had another cause. */
@@ -47,6 +48,7 @@ public final class Supervision {
   public ExecutionHandle open(Program program, History history) {
     type = history.getStart().getType();
     builtIn = program.jar().isEmpty();
+    programBytes = program.heapBytes();
     pausesOnFailure = program.pausesOnFailure(type);
     usage.clearBytes();
     sandboxed |= supervisor.needsSandbox(usage.workflow());
@@ -83,7 +85,7 @@ public final class Supervision {
 
   /** Whether dropping the workflow's execution would help a heap that is low. */
   public boolean isLarge() {
-    return usage.bytes() > SMALL_BYTES;
+    return Math.max(usage.bytes(), programBytes) > SMALL_BYTES;
   }
 
   /** An upper bound on what the workflow's code has made and still holds on this heap. */

@@ -186,6 +186,11 @@ public final class Program {
             code.sharedState().getFirst() + " Then deploy it, and migrate this workflow.");
   }
 
+  /** About how much of the heap it holds. */
+  public long heapBytes() {
+    return jar.size() + (code == null ? 0 : code.fileBytes());
+  }
+
   /** Why it must not be deployed now. It still loads, since an earlier release accepted it. */
   public List<String> objections() {
     return code == null ? List.of() : code.objections().stream().map(Problem::toString).toList();

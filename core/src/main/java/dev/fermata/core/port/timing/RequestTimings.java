@@ -80,6 +80,9 @@ public final class RequestTimings extends TimingGroup {
   /** When a download of a JAR tries another shard. It doubles once all have been tried. */
   public final Backoff download = new Backoff(vary(300), 4);
 
+  /** How often the download of a large JAR looks whether its turn has come. */
+  public final long downloadTurnMillis = vary(50);
+
   /** The pause before a program that failed to load is fetched again. */
   public final long loadRetryMillis = vary(5_000);
 
