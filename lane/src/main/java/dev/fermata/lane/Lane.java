@@ -27,6 +27,7 @@ import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.RelayNetwork;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.validation.PacketValidator;
@@ -123,6 +124,7 @@ public final class Lane implements Network.Receiver {
             nodeState.settings().budgets(),
             nodeState.memory(),
             nodeState.settings().shard().monitor());
+    scheduler.learnOfOutagesFrom(() -> Outages.shardGroups(router).findAny().isPresent());
     var snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, positions);
     var snapshotsOfTriggers = new Snapshots(router, loop, scheduler, Party.TRIGGERS, positions);
     var currentView = new CurrentView(router, positions);

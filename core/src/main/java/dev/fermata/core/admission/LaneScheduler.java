@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -238,6 +239,7 @@ public final class LaneScheduler {
   private final List<Tenant> tenants = new ArrayList<>();
 
   private final Task.Line inProgress = new Task.Line();
+  private BooleanSupplier isAShardDown = () -> false;
   private long lastLapseAt;
   private int waiting;
   private boolean serving;
@@ -260,6 +262,10 @@ public final class LaneScheduler {
     this.common = new Tenant(new Share(shares, loop), null);
     this.controller = new Tenant(common.share, null);
     this.latest = team(Namespace.DEFAULT);
+  }
+
+  public void learnOfOutagesFrom(BooleanSupplier isAShardDown) {
+    this.isAShardDown = isAShardDown;
   }
 
   public Budgets budgets() {
@@ -558,6 +564,7 @@ public final class LaneScheduler {
   private Permit largePermit(Task task) {
     return new LargePermit(
         loop,
+        isAShardDown.getAsBoolean(),
         () -> {
           task.flow.finished(task.cost);
           serveSoon();

@@ -10,6 +10,9 @@ import dev.fermata.core.port.timing.AdmissionTimings;
  * <p>The steps of a large request cannot be interrupted, so a small request would wait for one of
  * them before each of its own steps. The pause lets it take many steps in a row. A request that is
  * large but cheap, such as one long string, blocks nothing and gets no pause.
+ *
+ * <p>While a shard is down, the holder may be waiting for it. The permit then lasts only for one
+ * probe.
  */
 final class LargePermit implements Permit {
 
@@ -22,11 +25,11 @@ final class LargePermit implements Permit {
   private long blockedMillis;
   private boolean released;
 
-  LargePermit(Loop loop, Runnable finished) {
+  LargePermit(Loop loop, boolean inOutage, Runnable finished) {
     this.loop = loop;
     this.timings = loop.timings().admission();
     this.finished = finished;
-    this.lapsesAt = loop.millis() + timings.largePermitMillis;
+    this.lapsesAt = loop.millis() + (inOutage ? 0 : timings.largePermitMillis);
     this.probeDueAt = loop.millis() + timings.largeProbeMillis;
     this.probe = loop.after(timings.largeProbeMillis, this::onProbe);
   }

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.lane.Lane;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -85,6 +86,23 @@ class StuckCommitsTest {
     Outcome<Status> outcome =
         fleet.await(then -> lane().clientService().transact(id, put(id, 1), then));
     assertThat(outcome).isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  void largeTransactionsThatAreStuckKeepNoOtherLargeOneOut() {
+    fleet.kill(nodeOf(down));
+    fleet.scheduler.runFor(5_000);
+    var ids = namesOn(true).skip(STUCK + 1).iterator();
+    var outcomes = new ArrayList<Outcome<Status>>();
+    for (int i = 0; i < 200; i++) {
+      lane().clientService().transact(ids.next(), put(down, 40_000), _ -> {});
+      lane().clientService().transact(ids.next(), put(healthy.getLast(), 40_000), outcomes::add);
+      fleet.scheduler.runFor(25);
+    }
+    fleet.scheduler.runFor(1_000);
+
+    assertThat(outcomes.stream().filter(it -> it.toString().contains("committed: true")).count())
+        .isEqualTo(200);
   }
 
   @Test
