@@ -6,7 +6,7 @@ the [assumptions](../../docs/promises.md#what-all-of-them-assume), with a test m
 
 T5, T14, T17 and an only replica in a larger cluster have since become [known bugs again](../sound-majorities.md#the-assumptions), since their arguments rest on choices of ours.
 
-A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault. A later one [tried to refute them all](outside-witness.md), and in part did.
+A second reviewer read the arguments for T1, T2, T7, T10, T14 and T15, and found no fault. A later one [tried to refute them all](outside-witness.md), and in part did. [Three more arguments](either-or.md) concern an only replica and the token store.
 
 | | The limit | Verdict |
 | --- | --- | --- |
