@@ -25,6 +25,7 @@ class ArchitectureTest {
           .importPackages("dev.fermata");
 
   private static final String[] DETERMINISTIC = {
+    "dev.fermata.values..",
     "dev.fermata.core..",
     "dev.fermata.triggers..",
     "dev.fermata.lane..",
@@ -35,8 +36,9 @@ class ArchitectureTest {
   @ParameterizedTest(name = "{0} uses only {1}")
   @CsvSource({
     "api,           ''",
+    "values,        api",
     "continuations, ''",
-    "core,          api continuations",
+    "core,          api values continuations",
     "triggers,      core",
     "lane,          core triggers",
     "memory,        core lane",
@@ -44,7 +46,7 @@ class ArchitectureTest {
     "warmup,        api core lane memory replication",
     "http,          ''",
     "node,          continuations core triggers lane replication warmup http",
-    "client,        api",
+    "client,        api values",
     "testkit,       api continuations core lane memory",
     "examples,      api",
     "mirror,        client",

@@ -29,6 +29,7 @@ import dev.fermata.http.ClientSession;
 import dev.fermata.node.sandbox.Containment;
 import dev.fermata.node.sandbox.SandboxMain;
 import dev.fermata.triggers.Triggers;
+import dev.fermata.values.ValueLimits;
 import java.util.List;
 import java.util.Locale;
 
@@ -169,9 +170,9 @@ final class LimitsPage {
                       "`failed`"),
                   bytes("A channel's name", Limits.MAX_NAME_BYTES, REFUSED),
                   bytes("A channel's key", Limits.MAX_KEY_BYTES, REFUSED),
-                  count("Depth of nesting", Limits.MAX_DEPTH, REFUSED),
-                  count("Digits of a number", Limits.MAX_DIGITS, REFUSED),
-                  count("A number's exponent", Limits.MAX_EXPONENT, REFUSED))),
+                  count("Depth of nesting", ValueLimits.MAX_DEPTH, REFUSED),
+                  count("Digits of a number", ValueLimits.MAX_DIGITS, REFUSED),
+                  count("A number's exponent", ValueLimits.MAX_EXPONENT, REFUSED))),
           new Group(
               "Clients",
               "`/openapi.yaml` describes each request.",

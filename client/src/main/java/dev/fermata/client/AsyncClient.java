@@ -4,6 +4,7 @@ import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Mailbox;
@@ -36,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class AsyncClient {
-  private record Start(String type, @Nullable Object input) {}
-
   private record Read(List<?> queries, int limit, @Nullable String after) {}
 
   private record ReadAt(List<?> queries, int limit, String at) {}
@@ -72,7 +71,8 @@ public final class AsyncClient {
 
   /** Starts a workflow, and completes once it is durable. See {@link Client#start}. */
   public CompletableFuture<Status> start(String id, String type, @Nullable Object input) {
-    var start = new Start(type, input);
+    var start = JsonNodeFactory.instance.objectNode().put("type", type);
+    start.set("input", JsonValues.toJson(input));
     return requests.askAsync(id, "PUT", workflow(id), start, TO_ANSWER, Status.class);
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.fermata.client.Homes;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.spring.Operations.Handler;
@@ -28,8 +29,6 @@ import org.springframework.web.bind.annotation.ResponseStatus;
 final class ServiceServlet extends HttpServlet {
   private static final long serialVersionUID = 1;
   private static final Logger LOG = LoggerFactory.getLogger(FermataService.class);
-
-  private record Problem(int status, String detail) {}
 
   private final transient Map<String, Handler> handlers;
   private final transient Secrets secrets;
@@ -66,8 +65,8 @@ final class ServiceServlet extends HttpServlet {
       if (e instanceof BusyException) {
         response.setHeader("Fermata-Busy", "true");
       }
-      var problem = new Problem(e.status(), String.valueOf(e.getMessage()));
-      var body = JsonValues.print(JsonValues.toJson(problem));
+      var problem = JsonNodeFactory.instance.objectNode().put("status", e.status());
+      var body = JsonValues.print(problem.put("detail", String.valueOf(e.getMessage())));
       send(response, e.status(), "application/problem+json", body);
     }
   }

@@ -130,7 +130,7 @@ class StarterTest {
 
   @Test
   void anOperationGetsItsRequestAndItsCallAndAnswersAsAWorkflowReads() throws Exception {
-    var bill = "{'total':10.50,'due':'2027-01-05T12:00:00Z','tags':['a','b']}";
+    var bill = "{'due':'2027-01-05T12:00:00Z','tags':['a','b'],'total':10.50}";
     assertThat(post("bill", bill.replace("'a','b'", "'b','a'"), SECRET))
         .isEqualTo("200 {'bill':" + bill + ",'key':'k1','workflow':'pö 5%'}");
     assertThat(post("note", "{}", OLD)).isEqualTo("200 {}");

@@ -1,10 +1,11 @@
 package dev.fermata.cli.workflows;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fermata.cli.options.ChannelOwner;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.ChangePage.Change;
-import dev.fermata.client.json.JsonValues;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,14 @@ public final class ChangesCommand implements Callable<Integer> {
 
   private String line(Change change) {
     return json
-        ? JsonValues.toJson(change).toString()
+        ? JsonNodeFactory.instance
+            .objectNode()
+            .put("position", change.position())
+            .put("workflow", change.workflow())
+            .put("key", change.key())
+            .<ObjectNode>set("tuple", change.tuple())
+            .put("count", change.count())
+            .toString()
         : "%s  %s  %s  %+d  %s"
             .formatted(
                 change.position(),

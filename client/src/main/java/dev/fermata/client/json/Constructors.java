@@ -68,20 +68,20 @@ final class Constructors {
       parts.addAll(type.getBindings().getTypeParameters());
     } else if (raw.isRecord()) {
       storedBy(raw).forEach(component -> parts.add(Records.typeOf(component, type)));
-      if (JsonNames.of(raw).isCustom() || parts.size() < raw.getRecordComponents().length) {
+      if (Shape.of(raw).isCustom() || parts.size() < raw.getRecordComponents().length) {
         return false;
       }
-    } else if (Records.isSealedInterface(raw) && !JsonNames.of(raw).isCustom()) {
+    } else if (Records.isSealedInterface(raw) && !Shape.of(raw).isCustom()) {
       Records.variants(raw).forEach(variant -> parts.add(Records.specialize(type, variant)));
     } else {
-      return raw.isEnum() && !JsonNames.of(raw).isCustom();
+      return raw.isEnum() && !Shape.of(raw).isCustom();
     }
     return seen.size() < MAX_TYPES && parts.stream().allMatch(it -> isReadAsStored(it, seen));
   }
 
   /** The components that the record's own constructor sets to their arguments. */
   private static List<Field> storedBy(Class<?> record) {
-    var names = JsonNames.of(record);
+    var names = Shape.of(record);
     var code = names.isCustom() ? List.<AbstractInsnNode>of() : codeOf(record);
     var stored = new ArrayList<Field>();
     int local = 1;

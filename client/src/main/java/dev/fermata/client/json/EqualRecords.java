@@ -11,12 +11,12 @@ public final class EqualRecords {
   /** Whether a constructor or a deserializer may make an equal record of a different tuple. */
   public static boolean mayBeStoredOtherwise(Record record) {
     var type = record.getClass();
-    return Constructors.unchangedIn(type).size() < JsonNames.of(type).members().size();
+    return Constructors.unchangedIn(type).size() < Shape.of(type).members().size();
   }
 
   /** Fields that every tuple has which is read as this record. */
   public static JsonNode fieldsOfAllEqualTo(Record record) {
-    var names = JsonNames.of(record.getClass());
+    var names = Shape.of(record.getClass());
     var written = JsonValues.toJson(record);
     var fields = JsonNodeFactory.instance.objectNode();
     for (var component : Constructors.unchangedIn(record.getClass())) {
@@ -39,7 +39,7 @@ public final class EqualRecords {
 
   /** A text that is the same for records which a take counts as equal. */
   public static String textOf(Record record) {
-    return CanonicalText.of(JsonValues.toJson(record), false);
+    return ValueWriter.canonical(JsonValues.toJson(record));
   }
 
   /** That text for the record that a tuple is read as, unless the tuple does not fit. */

@@ -32,7 +32,7 @@ public final class JsonValues {
    * @throws IllegalArgumentException if the value has no JSON
    */
   public static JsonNode toJson(@Nullable Object value, Type declared) {
-    return ValueWriter.write(value, TypeFactory.defaultInstance().constructType(declared), 0);
+    return ValueWriter.write(value, TypeFactory.defaultInstance().constructType(declared));
   }
 
   /**
@@ -41,7 +41,7 @@ public final class JsonValues {
    * @throws IllegalArgumentException if the record has no JSON
    */
   public static JsonNode componentToJson(Record record, RecordComponent component) {
-    return toJson(record).required(JsonNames.of(record.getClass()).nameOf(component.getName()));
+    return toJson(record).required(Shape.of(record.getClass()).nameOf(component.getName()));
   }
 
   /**

@@ -100,7 +100,7 @@ public final class OutlineWriter {
 
   /** The types of a record's outline, unless its own JSON finds all tuples that are read as it. */
   public static Optional<JsonNode> typesFor(Record record) {
-    if (JsonNames.of(record.getClass()).isCustom()) {
+    if (Shape.of(record.getClass()).isCustom()) {
       return Optional.empty();
     }
     var outline = KNOWN.get(record.getClass());
@@ -136,11 +136,11 @@ public final class OutlineWriter {
     if (raw == Optional.class || raw == List.class) {
       return hasOneSpelling(type.containedTypeOrUnknown(0));
     } else if (raw.isEnum()) {
-      var names = JsonNames.of(raw);
+      var names = Shape.of(raw);
       return names.isCustom()
           || names.members().stream().allMatch(it -> names.aliasesOf(it.getName()).isEmpty());
     } else if (raw.isRecord() || Records.isSealedInterface(raw)) {
-      return JsonNames.of(raw).isCustom();
+      return Shape.of(raw).isCustom();
     }
     return raw != Set.class && raw != Map.class && !SCALARS.containsKey(raw);
   }
@@ -153,7 +153,7 @@ public final class OutlineWriter {
       describeRecord(type, outline);
     } else if (raw.isEnum()) {
       var parts = outline.put("kind", "ENUM").putArray("parts");
-      var names = JsonNames.of(raw);
+      var names = Shape.of(raw);
       for (var constant : names.members()) {
         if (!names.aliasesOf(constant.getName()).isEmpty()) {
           addPart(parts, names, constant.getName()).put("type", AS_WRITTEN);
@@ -167,7 +167,7 @@ public final class OutlineWriter {
       var parts = outline.put("kind", raw == Set.class ? "SET" : "LIST").putArray("parts");
       parts.addObject().put("type", indexOf(type.getContentType()));
     } else {
-      var names = JsonNames.of(raw);
+      var names = Shape.of(raw);
       outline.put("kind", "VARIANTS").put("discriminator", names.discriminator());
       var parts = outline.putArray("parts");
       for (var variant : Records.variants(raw)) {
@@ -179,19 +179,20 @@ public final class OutlineWriter {
 
   private void describeRecord(JavaType type, ObjectNode outline) {
     var parts = outline.put("kind", "RECORD").putArray("parts");
-    var names = JsonNames.of(type.getRawClass());
+    var names = Shape.of(type.getRawClass());
     var components = type.getRawClass().getRecordComponents();
     for (int i = 0; i < components.length; i++) {
       var field = names.members().get(i);
       var part = addPart(parts, names, field.getName());
       part.put("type", indexOf(Records.typeOf(field, type)));
       if (field.getType().isPrimitive() && components[i].isAnnotationPresent(Omittable.class)) {
-        part.set("whenMissing", Scalars.write(Array.get(Array.newInstance(field.getType(), 1), 0)));
+        part.set(
+            "whenMissing", JsonValues.toJson(Array.get(Array.newInstance(field.getType(), 1), 0)));
       }
     }
   }
 
-  private static ObjectNode addPart(ArrayNode parts, JsonNames names, String member) {
+  private static ObjectNode addPart(ArrayNode parts, Shape names, String member) {
     var part = parts.addObject();
     var all = part.putArray("names").add(names.nameOf(member));
     names.aliasesOf(member).stream()

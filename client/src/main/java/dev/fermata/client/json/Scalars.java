@@ -4,34 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.node.BooleanNode;
-import com.fasterxml.jackson.databind.node.DecimalNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.fermata.values.ScalarTypes;
+import dev.fermata.values.ValueLimits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.MonthDay;
-import java.time.OffsetDateTime;
-import java.time.OffsetTime;
-import java.time.Period;
 import java.time.Year;
-import java.time.YearMonth;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -42,9 +27,6 @@ import java.util.function.Function;
 
 /** The JDK types whose values are one JSON string, number or boolean. */
 final class Scalars {
-  /** As on a node. It keeps a short text such as 1e999999999 from becoming a huge integer. */
-  private static final int MAX_SCALE = 1_000;
-
   private static final Map<Class<?>, Function<JsonNode, Object>> READERS = new HashMap<>();
   private static final Set<Class<?>> STRINGS = new HashSet<>();
 
@@ -62,19 +44,7 @@ final class Scalars {
     strings(text -> text, String.class);
     strings(Scalars::character, Character.class, char.class);
     strings(UUID::fromString, UUID.class);
-    strings(Instant::parse, Instant.class);
-    strings(OffsetDateTime::parse, OffsetDateTime.class);
-    strings(ZonedDateTime::parse, ZonedDateTime.class);
-    strings(Duration::parse, Duration.class);
-    strings(LocalDate::parse, LocalDate.class);
-    strings(LocalTime::parse, LocalTime.class);
-    strings(LocalDateTime::parse, LocalDateTime.class);
-    strings(OffsetTime::parse, OffsetTime.class);
-    strings(YearMonth::parse, YearMonth.class);
-    strings(MonthDay::parse, MonthDay.class);
-    strings(Period::parse, Period.class);
-    strings(ZoneOffset::of, ZoneOffset.class);
-    strings(ZoneId::of, ZoneId.class, ZoneId.of("UTC").getClass());
+    ScalarTypes.TIMES.forEach((type, parser) -> strings(parser, type));
   }
 
   private Scalars() {}
@@ -99,44 +69,6 @@ final class Scalars {
     }
   }
 
-  static JsonNode write(Object value) {
-    if (value instanceof Boolean truth) {
-      return BooleanNode.valueOf(truth);
-    } else if (value instanceof BigDecimal number) {
-      return DecimalNode.valueOf(number);
-    } else if (value instanceof BigInteger number) {
-      return withoutScale(new BigDecimal(number));
-    } else if (value instanceof Double || value instanceof Float) {
-      return floatingPoint((Number) value);
-    } else if (value instanceof Number number) {
-      return LongNode.valueOf(number.longValue());
-    } else if (value instanceof Year year) {
-      return LongNode.valueOf(year.getValue());
-    } else if (value instanceof YearMonth month && month.getYear() > 9_999) {
-      return TextNode.valueOf("+" + month); // Its own text could not be parsed again.
-    }
-    return TextNode.valueOf(value.toString());
-  }
-
-  /** Before Java 19, toString could give more digits than a node's does. Jackson's never does. */
-  private static JsonNode floatingPoint(Number number) {
-    if (!Double.isFinite(number.doubleValue())) {
-      throw new IllegalArgumentException("JSON has no " + number + ".");
-    }
-    if (Double.compare(number.doubleValue(), -0.0) == 0) {
-      return Trees.NEGATIVE_ZERO;
-    }
-    return withoutScale(
-        new BigDecimal(
-            number instanceof Float
-                ? NumberOutput.toString(number.floatValue(), true)
-                : NumberOutput.toString(number.doubleValue(), true)));
-  }
-
-  private static JsonNode withoutScale(BigDecimal number) {
-    return DecimalNode.valueOf(new BigDecimal(CanonicalText.of(number)));
-  }
-
   /** Lets Jackson handle the times inside the classes that are left to it. */
   static SimpleModule forJackson() {
     var module = new SimpleModule("fermata-times");
@@ -153,7 +85,7 @@ final class Scalars {
           @Override
           public void serialize(T value, JsonGenerator out, SerializerProvider provider)
               throws IOException {
-            out.writeTree(write(value));
+            out.writeTree(JsonValues.toJson(value));
           }
         });
     module.addDeserializer(
@@ -177,7 +109,7 @@ final class Scalars {
   }
 
   private static BigInteger bigInteger(JsonNode json) {
-    require(Math.abs((long) number(json).scale()) <= MAX_SCALE);
+    require(ValueLimits.admits(number(json).stripTrailingZeros()));
     return number(json).toBigIntegerExact();
   }
 

@@ -62,8 +62,7 @@ public final class Spellings {
   }
 
   private static boolean areEqual(JsonNode written, @Nullable JsonNode stored) {
-    return stored != null
-        && CanonicalText.of(written, false).equals(CanonicalText.of(stored, false));
+    return stored != null && ValueWriter.canonical(written).equals(ValueWriter.canonical(stored));
   }
 
   private static final class Key extends WeakReference<Object> {

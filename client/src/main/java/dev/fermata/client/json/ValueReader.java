@@ -51,11 +51,11 @@ final class ValueReader {
       return new LinkedHashSet<>(items(json, type.getContentType(), path));
     } else if (raw == Map.class) {
       return map(json, type, path);
-    } else if (raw.isRecord() && !JsonNames.of(raw).isCustom()) {
+    } else if (raw.isRecord() && !Shape.of(raw).isCustom()) {
       return record(json, type, path);
-    } else if (raw.isEnum() && !JsonNames.of(raw).isCustom()) {
+    } else if (raw.isEnum() && !Shape.of(raw).isCustom()) {
       return constant(json, raw, path);
-    } else if (Records.isSealedInterface(raw) && !JsonNames.of(raw).isCustom()) {
+    } else if (Records.isSealedInterface(raw) && !Shape.of(raw).isCustom()) {
       return read(json, Records.specialize(type, variant(json, raw, path)), path);
     }
     require(!refusesChanges, path, "has a deserializer");
@@ -97,7 +97,7 @@ final class ValueReader {
 
   private Object record(JsonNode json, JavaType type, String path) {
     require(json.isObject(), path, "must be an object");
-    var names = JsonNames.of(type.getRawClass());
+    var names = Shape.of(type.getRawClass());
     @Nullable Object[] values = new Object[names.members().size()];
     for (int i = 0; i < values.length; i++) {
       var field = names.members().get(i);
@@ -122,7 +122,7 @@ final class ValueReader {
     // A constructor may change a collection in place, so this comes first.
     var given = JsonValues.toJson(Arrays.asList(values));
     var record = construct(type, values, path);
-    var kept = names.members().stream().map(it -> ValueWriter.valueOf(it, record)).toList();
+    var kept = names.components.stream().map(it -> it.of((Record) record)).toList();
     require(
         Arrays.asList(values).equals(kept) && given.equals(JsonValues.toJson(kept)),
         path,
@@ -143,7 +143,7 @@ final class ValueReader {
   }
 
   private static Object constant(JsonNode json, Class<?> type, String path) {
-    var names = JsonNames.of(type);
+    var names = Shape.of(type);
     var written = new ArrayList<String>();
     for (var constant : type.getEnumConstants()) {
       var member = ((Enum<?>) constant).name();
@@ -157,7 +157,7 @@ final class ValueReader {
   }
 
   private static Class<?> variant(JsonNode json, Class<?> sealed, String path) {
-    var names = JsonNames.of(sealed);
+    var names = Shape.of(sealed);
     var written = new ArrayList<String>();
     for (var variant : Records.variants(sealed)) {
       written.add(names.nameOfVariant(variant));

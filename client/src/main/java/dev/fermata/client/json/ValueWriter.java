@@ -1,107 +1,129 @@
 package dev.fermata.client.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.lang.reflect.Field;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import dev.fermata.values.CanonicalWriter;
+import dev.fermata.values.JsonNames;
+import dev.fermata.values.ValueEncoder;
+import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a value into JSON. The value's class decides how; its declared type only says where a
- * sealed interface's variant has to be named.
+ * The {@link ValueEncoder} of an application's values. What a workflow could not have is left to
+ * Jackson.
  */
-final class ValueWriter {
-  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-
-  /** More than a node accepts. It ends the writing of a value that contains itself. */
-  private static final int MAX_DEPTH = 500;
-
-  private ValueWriter() {}
-
-  static JsonNode write(@Nullable Object value, JavaType declared, int depth) {
-    if (depth > MAX_DEPTH) {
-      throw new IllegalArgumentException(
-          "This value is too deeply nested for JSON. Does it contain itself?");
-    }
-    if (value == null) {
-      return NODES.nullNode();
-    } else if (value instanceof JsonNode json) {
-      return json;
-    } else if (Scalars.includes(value.getClass())) {
-      return Scalars.write(value);
-    } else if (value instanceof Record && !isCustom(value.getClass(), declared.getRawClass())) {
-      return record(value, declared, depth + 1);
-    } else if (value instanceof Enum<?> it && !JsonNames.of(it.getDeclaringClass()).isCustom()) {
-      return NODES.textNode(JsonNames.of(it.getDeclaringClass()).nameOf(it.name()));
-    } else if (value instanceof Optional<?> optional) {
-      return write(optional.orElse(null), declared.containedTypeOrUnknown(0), depth + 1);
-    } else if (value instanceof Collection<?> items) {
-      return items(items, declared.containedTypeOrUnknown(0), depth + 1);
-    } else if (value instanceof Map<?, ?> map) {
-      return map(map, declared, depth + 1);
-    }
-    return Trees.JACKSON.valueToTree(value);
+final class ValueWriter extends ValueEncoder<JavaType, Shape.Component> {
+  private ValueWriter() {
+    super(CanonicalWriter::new);
   }
 
-  private static boolean isCustom(Class<?> record, Class<?> declared) {
-    return JsonNames.of(record).isCustom()
-        || (Records.isSealedInterface(declared) && JsonNames.of(declared).isCustom());
+  static JsonNode write(@Nullable Object value, JavaType declared) {
+    return value instanceof JsonNode json
+        ? json
+        : JsonValues.parse(new ValueWriter().bytesOf(value, declared));
   }
 
-  private static JsonNode record(Object record, JavaType declared, int depth) {
-    var object = NODES.objectNode();
-    if (Records.isSealedInterface(declared.getRawClass())) {
-      // A component with the discriminator's name replaces this field: it names the variant.
-      var sealed = JsonNames.of(declared.getRawClass());
-      object.put(sealed.discriminator(), sealed.nameOfVariant(record.getClass()));
-    }
-    var type = Records.specialize(declared, record.getClass());
-    var names = JsonNames.of(record.getClass());
-    for (var field : names.members()) {
-      var json = write(valueOf(field, record), Records.typeOf(field, type), depth);
-      object.set(names.nameOf(field.getName()), json);
-    }
-    return object;
+  /** A text that is equal for values that a node takes for equal. */
+  static String canonical(JsonNode json) {
+    var spelled = new CanonicalWriter();
+    tree(json, spelled);
+    var canonical = new CanonicalWriter();
+    canonical.copyWithoutScale(spelled.finish());
+    return new String(canonical.finish(), UTF_8);
   }
 
-  /** Reads the field and not the accessor, as a node does. */
-  static @Nullable Object valueOf(Field field, Object record) {
-    try {
-      return field.get(record);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot read " + field, e);
-    }
+  @Override
+  protected JavaType itemOf(JavaType container) {
+    return container.containedTypeOrUnknown(container.isMapLikeType() ? 1 : 0);
   }
 
-  private static JsonNode items(Collection<?> items, JavaType declared, int depth) {
-    var all = new ArrayList<JsonNode>();
-    items.forEach(item -> all.add(write(item, declared, depth)));
-    return NODES.arrayNode().addAll(items instanceof Set ? CanonicalText.inSetOrder(all) : all);
+  @Override
+  protected JavaType typeOf(Record record, JavaType declared) {
+    return Records.specialize(declared, record.getClass());
   }
 
-  private static JsonNode map(Map<?, ?> map, JavaType declared, int depth) {
-    var object = NODES.objectNode();
-    for (var entry : map.entrySet()) {
-      var name = key(entry.getKey(), declared.containedTypeOrUnknown(0), depth);
-      var value = write(entry.getValue(), declared.containedTypeOrUnknown(1), depth);
-      if (object.replace(name, value) != null) {
-        throw new IllegalArgumentException("Two keys of a map are both \"" + name + "\" in JSON.");
-      }
-    }
-    return object;
+  @Override
+  protected List<Shape.Component> componentsOf(JavaType record) {
+    return Shape.of(record.getRawClass()).sorted;
   }
 
-  private static String key(@Nullable Object key, JavaType declared, int depth) {
-    var json = write(key, declared, depth);
-    if (json.isNull() || json.isContainerNode()) {
-      throw new IllegalArgumentException(
-          "To become JSON, a map needs strings, numbers, enums or times as keys.");
+  @Override
+  protected JavaType typeOfComponent(JavaType record, Shape.Component component) {
+    return Records.typeOf(component.field(), record);
+  }
+
+  @Override
+  protected @Nullable JsonNames namesIfSealed(JavaType declared) {
+    return Records.isSealedInterface(declared.getRawClass())
+        ? namesOf(declared.getRawClass())
+        : null;
+  }
+
+  @Override
+  protected JsonNames namesOf(Class<?> type) {
+    return Shape.of(type).names;
+  }
+
+  @Override
+  protected boolean writeCustom(Object value, JavaType declared, CanonicalWriter out) {
+    var raw = declared.getRawClass();
+    boolean isCustom =
+        value instanceof Enum<?> constant
+            ? Shape.of(constant.getDeclaringClass()).isCustom()
+            : Shape.of(value.getClass()).isCustom()
+                || (Records.isSealedInterface(raw) && Shape.of(raw).isCustom());
+    if (isCustom) {
+      writeOther(value, out);
     }
-    return json.isTextual() ? json.textValue() : CanonicalText.of(json, true);
+    return isCustom;
+  }
+
+  /** It goes through text, since a tree may hold bytes, objects and numbers that JSON lacks. */
+  @Override
+  protected void writeOther(Object value, CanonicalWriter out) {
+    JsonNode json = value instanceof JsonNode given ? given : Trees.JACKSON.valueToTree(value);
+    tree(JsonValues.parse(JsonValues.print(json)), out);
+  }
+
+  @Override
+  protected @Nullable String otherKey(Object key) {
+    var json = JsonValues.toJson(key);
+    return json.isNull() || json.isContainerNode() ? null : json.asText();
+  }
+
+  /** Before Java 19, toString could give more digits than a node's does. Jackson's never does. */
+  @Override
+  protected String digitsOf(Number number) {
+    return number instanceof Float
+        ? NumberOutput.toString(number.floatValue(), true)
+        : NumberOutput.toString(number.doubleValue(), true);
+  }
+
+  private static void tree(JsonNode json, CanonicalWriter out) {
+    if (json.isObject()) {
+      var names = new TreeSet<String>();
+      json.fieldNames().forEachRemaining(names::add);
+      out.beginObject();
+      names.forEach(name -> tree(json.get(name), out.name(name)));
+      out.endObject();
+    } else if (json.isArray()) {
+      out.beginArray();
+      json.forEach(item -> tree(item, out));
+      out.endArray();
+    } else if (json.isTextual()) {
+      out.text(json.textValue());
+    } else if (json.equals(Trees.NEGATIVE_ZERO)) {
+      out.negativeZero();
+    } else if (json.isNumber()) {
+      out.numberWithScale(json.decimalValue());
+    } else if (json.isBoolean()) {
+      out.truth(json.booleanValue());
+    } else {
+      out.nothing();
+    }
   }
 }

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.JsonText.Kind;
+import dev.fermata.values.CharWindow;
+import dev.fermata.values.ValueLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -40,7 +42,7 @@ final class JsonScanner {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxNestingDepth(Limits.MAX_DEPTH)
+                  .maxNestingDepth(ValueLimits.MAX_DEPTH)
                   .maxNameLength(Integer.MAX_VALUE)
                   .build())
           .build();
@@ -123,14 +125,14 @@ final class JsonScanner {
   }
 
   private void object(int depth) {
-    require(depth <= Limits.MAX_DEPTH && skips('{'));
+    require(depth <= ValueLimits.MAX_DEPTH && skips('{'));
     int object = json.add(Kind.OBJECT, false, 0);
     boolean ascending = true;
     for (int last = JsonText.ABSENT; !skipsToken('}'); ) {
       require(last == JsonText.ABSENT || skips(','));
       int name = field(depth);
       if (json.flaw(name) != null) {
-        flaw(name + 1, Limits.HALF_A_CHARACTER);
+        flaw(name + 1, ValueLimits.HALF_A_CHARACTER);
       }
       ascending = ascending && (last == JsonText.ABSENT || json.compare(last, name) < 0);
       last = name;
@@ -161,7 +163,7 @@ final class JsonScanner {
   }
 
   private void array(int depth) {
-    require(depth <= Limits.MAX_DEPTH && skips('['));
+    require(depth <= ValueLimits.MAX_DEPTH && skips('['));
     int array = json.add(Kind.ARRAY, false, 0);
     for (boolean isFirst = true; !skipsToken(']'); isFirst = false) {
       require(isFirst || skips(','));
@@ -185,8 +187,8 @@ final class JsonScanner {
       }
     }
     int string = json.add(Kind.STRING, !hasEscapes, first);
-    if (hasSurrogates && !Limits.hasWholeCharacters(json.string(string))) {
-      flaw(string, Limits.HALF_A_CHARACTER);
+    if (hasSurrogates && !ValueLimits.hasWholeCharacters(json.string(string))) {
+      flaw(string, ValueLimits.HALF_A_CHARACTER);
     }
     return string;
   }
@@ -234,7 +236,7 @@ final class JsonScanner {
     }
     boolean isPlain = whole <= JsonWriter.DIGITS_IN_A_LONG && fraction + exponent == 0;
     int number = json.add(Kind.NUMBER, isPlain, first);
-    if (exponent > 0 || whole + fraction > Limits.MAX_DIGITS) {
+    if (exponent > 0 || whole + fraction > ValueLimits.MAX_DIGITS) {
       try {
         var _ = json.decimal(number);
       } catch (Json.Malformed outOfRange) {

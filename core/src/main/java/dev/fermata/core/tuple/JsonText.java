@@ -1,6 +1,7 @@
 package dev.fermata.core.tuple;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,7 +164,7 @@ public final class JsonText {
       var exact = new BigDecimal(text.substring(place(number), endOfNumber(number)));
       var stripped = exact.stripTrailingZeros();
       Limits.checkNumber(stripped);
-      return Limits.admits(exact) ? exact : stripped;
+      return ValueLimits.admits(exact) ? exact : stripped;
     } catch (NumberFormatException | ArithmeticException _) {
       throw new Json.Malformed("A number in the JSON is out of range. Send it as a string.");
     }

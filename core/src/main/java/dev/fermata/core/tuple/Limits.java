@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
 import java.time.Duration;
 
@@ -36,9 +37,6 @@ public final class Limits {
 
   public static final int MAX_NAME_BYTES = 256;
   public static final int MAX_KEY_BYTES = 1_024;
-  public static final int MAX_DEPTH = 100;
-  public static final int MAX_DIGITS = 400;
-  public static final int MAX_EXPONENT = 9_999;
 
   /**
    * This is limited because a shard prepares each field again for every slice of tuples that it
@@ -57,9 +55,6 @@ public final class Limits {
 
   /** The channels whose names begin with this hold triggers. Only the cluster changes them. */
   public static final String TRIGGER_CHANNELS = "fermata.triggers";
-
-  static final String HALF_A_CHARACTER =
-      "A string holds half of a surrogate pair, which is not Unicode.";
 
   public static final Duration MAX_RESERVATION = Duration.ofDays(30);
 
@@ -91,7 +86,9 @@ public final class Limits {
         return false;
       }
     }
-    return !id.isEmpty() && hasWholeCharacters(id) && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
+    return !id.isEmpty()
+        && ValueLimits.hasWholeCharacters(id)
+        && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
   }
 
   /** The channel with this name and key. The key may be empty. */
@@ -126,15 +123,9 @@ public final class Limits {
     return count;
   }
 
-  static boolean admits(BigDecimal number) {
-    return number.precision() <= MAX_DIGITS && Math.abs((long) number.scale()) <= MAX_EXPONENT;
-  }
-
   static void checkNumber(BigDecimal number) {
-    if (!admits(number)) {
-      throw new Json.Malformed(
-          "A number may have %d digits and an exponent of %d at most. Send it as a string."
-              .formatted(MAX_DIGITS, MAX_EXPONENT));
+    if (!ValueLimits.admits(number)) {
+      throw new Json.Malformed(ValueLimits.RULE_FOR_NUMBERS);
     }
   }
 
@@ -143,20 +134,10 @@ public final class Limits {
    * bytes.
    */
   static String wholeCharacters(String text) {
-    if (!hasWholeCharacters(text)) {
-      throw new Json.Malformed(HALF_A_CHARACTER);
+    if (!ValueLimits.hasWholeCharacters(text)) {
+      throw new Json.Malformed(ValueLimits.HALF_A_CHARACTER);
     }
     return text;
-  }
-
-  public static boolean hasWholeCharacters(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))
-          && Character.isBmpCodePoint(text.codePointAt(i++))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   static void checkLength(String what, int bytes, int most) {

@@ -2,6 +2,7 @@ package dev.fermata.core.tuple;
 
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range.Order;
+import dev.fermata.values.ScalarTypes;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -25,11 +26,6 @@ public final class Times {
   private static final Pattern FIXED_ZONE = Pattern.compile("(UTC|GMT|UT)?[+-]");
 
   private Times() {}
-
-  /** Unlike its {@code toString}, this can be parsed again for years after 9999. */
-  public static String text(YearMonth month) {
-    return (month.getYear() > 9_999 ? "+" : "") + month;
-  }
 
   /**
    * What a value is compared as in this order: itself, or for a time a number. Null if it is not
@@ -63,7 +59,7 @@ public final class Times {
         case ZONED_DATE_TIME -> zoned(text);
         case ZONE -> zone(text);
         case DATE -> LocalDate.parse(text).toString();
-        case YEAR_MONTH -> text(YearMonth.parse(text));
+        case YEAR_MONTH -> ScalarTypes.text(YearMonth.parse(text));
         default -> text;
       };
     } catch (DateTimeException | ArithmeticException _) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.protobuf.ByteString;
+import dev.fermata.values.CharWindow;
+import dev.fermata.values.ValueLimits;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +70,7 @@ class JsonTest {
 
   @Test
   void refusesWhatIsBeyondTheLimits() {
-    var deepest = "[".repeat(Limits.MAX_DEPTH) + "]".repeat(Limits.MAX_DEPTH);
+    var deepest = "[".repeat(ValueLimits.MAX_DEPTH) + "]".repeat(ValueLimits.MAX_DEPTH);
     assertThat(canonical(deepest)).isEqualTo(deepest);
     assertThatThrownBy(() -> canonical("[" + deepest + "]")).isInstanceOf(Json.Malformed.class);
     assertThatThrownBy(() -> canonical("7".repeat(401))).isInstanceOf(Json.Malformed.class);

@@ -2,7 +2,10 @@ package dev.fermata.testkit.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,13 +15,22 @@ import dev.fermata.client.json.JsonValues;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.testkit.values.Values.Everything;
+import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The client has its own codec, which runs on Java 17. These tests hold it to the nodes'. */
+/**
+ * The client and the nodes share an encoder, but each finds types and annotations in its own way.
+ */
 class ClientValuesTest {
   sealed interface Event {
     @JsonTypeName("opened")
@@ -54,6 +66,48 @@ class ClientValuesTest {
     check(new Log(Set.of(new Event.Opened("u", "me"), closed), rates), Log.class);
     check(new Log(Set.of(), Map.of()), Log.class);
     assertThat(JsonValues.toJson(List.of(closed)).get(0).has("type")).isFalse();
+  }
+
+  record Box<T>(T content) {}
+
+  static Stream<Object> beyondALimit() {
+    return Stream.of(
+        "half of " + "🎵".charAt(0),
+        new BigDecimal("1".repeat(ValueLimits.MAX_DIGITS + 1)),
+        BigDecimal.ONE.scaleByPowerOfTen(ValueLimits.MAX_EXPONENT + 1),
+        Stream.<Object>iterate(1, List::of).skip(ValueLimits.MAX_DEPTH).findFirst().orElseThrow(),
+        Collections.nCopies(1 << 19, 0));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("beyondALimit")
+  void bothRefuseAValueInTheSameWords(Object content) {
+    var byWorkflow = catchIllegalArgumentException(() -> Encoder.encode(new Box<>(content)));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> JsonValues.toJson(new Box<>(content)))
+        .withMessage(byWorkflow.getMessage());
+  }
+
+  record Huge(BigInteger number) {}
+
+  @Test
+  void theClientReadsTheLargestNumberThatAWorkflowWrites() {
+    check(new Huge(BigInteger.TEN.pow(ValueLimits.MAX_EXPONENT)), Huge.class);
+  }
+
+  record Tagged(@JsonProperty("tags") Set<String> tags) {
+    @JsonCreator
+    Tagged {}
+
+    public boolean isPlain() {
+      return tags.isEmpty();
+    }
+  }
+
+  @Test
+  void aRecordThatNamesItsConstructorAsCreatorIsTheSameTuple() {
+    check(new Tagged(new LinkedHashSet<>(List.of("b", "a"))), Tagged.class);
   }
 
   private static <T> void check(T value, Class<T> type) {

@@ -9,6 +9,7 @@ import dev.fermata.core.tuple.JsonWriter;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.values.CanonicalWriter;
 import java.util.List;
 
 /**
@@ -60,9 +61,9 @@ final class EndNotice {
   }
 
   /** Takes bytes, since a program's string may hold half a character, and the log's never does. */
-  private static void write(JsonWriter json, ByteString text) {
+  private static void write(CanonicalWriter json, ByteString text) {
     if (text.isEmpty()) {
-      json.literal(Json.Literal.NULL);
+      json.nothing();
     } else {
       json.text(text.toStringUtf8());
     }

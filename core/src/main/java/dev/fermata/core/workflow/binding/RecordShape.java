@@ -6,7 +6,8 @@ import dev.fermata.api.Omittable;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Thrown;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.core.tuple.JsonWriter;
+import dev.fermata.values.CanonicalWriter;
+import dev.fermata.values.ValueEncoder;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -39,25 +40,17 @@ final class RecordShape {
       Field field,
       JsonType type,
       String jsonName,
-      JsonWriter.Name written,
+      CanonicalWriter.Name written,
       List<String> aliases,
       boolean omittable,
-      @Nullable Object zero) {
+      @Nullable Object zero)
+      implements ValueEncoder.Component {
 
     /** Returns the name under which {@code fields} holds this component, or null. */
     @Nullable String nameIn(Map<String, Json> fields) {
       return fields.containsKey(jsonName)
           ? jsonName
           : aliases.stream().filter(fields::containsKey).findFirst().orElse(null);
-    }
-
-    /** Reads the field directly, since the accessor could run arbitrary code. */
-    @Nullable Object of(Record record) {
-      try {
-        return field.get(record);
-      } catch (IllegalAccessException e) {
-        throw new LinkageError("cannot read " + field, e);
-      }
     }
   }
 
@@ -73,26 +66,21 @@ final class RecordShape {
       throw new NoSuchMethodException("a canonical constructor");
     }
     var annotations = JsonAnnotations.of(type);
-    var jsonNames = new ArrayList<String>();
     var parameters = new ArrayList<Class<?>>();
     for (var component : type.getRecordComponents()) {
-      jsonNames.add(annotations.jsonName(component.getName()));
       parameters.add(component.getType());
     }
     for (var component : type.getRecordComponents()) {
       var field = type.getDeclaredField(component.getName());
       field.setAccessible(true);
 
-      var aliases = new ArrayList<>(annotations.aliases(field.getName()));
-      aliases.add(field.getName());
-      aliases.removeAll(jsonNames);
       components.add(
           new Component(
               field,
               JsonType.of(component.getGenericType()),
               annotations.jsonName(field.getName()),
-              new JsonWriter.Name(annotations.jsonName(field.getName())),
-              List.copyOf(aliases),
+              new CanonicalWriter.Name(annotations.jsonName(field.getName())),
+              annotations.otherNames(field.getName()),
               component.isAnnotationPresent(Omittable.class),
               Array.get(Array.newInstance(field.getType(), 1), 0)));
     }

@@ -3,10 +3,8 @@ package dev.fermata.core.workflow.binding;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.schema.Range.Order;
-import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
-import dev.fermata.core.tuple.JsonWriter;
-import dev.fermata.core.tuple.Times;
+import dev.fermata.values.ScalarTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -67,19 +65,19 @@ final class Scalar implements JsonType {
     strings(Order.NATURAL, text -> text, String.class);
     strings(Order.NATURAL, Scalar::character, Character.class, char.class);
     strings(Order.NATURAL, Scalar::uuid, UUID.class);
-    strings(Order.INSTANT, Instant::parse, Instant.class);
-    strings(Order.INSTANT, OffsetDateTime::parse, OffsetDateTime.class);
-    strings(Order.INSTANT, ZonedDateTime::parse, ZonedDateTime.class);
-    strings(Order.DURATION, Duration::parse, Duration.class);
-    strings(Order.DATE, LocalDate::parse, LocalDate.class);
-    strings(Order.TIME, LocalTime::parse, LocalTime.class);
-    strings(Order.DATE_TIME, LocalDateTime::parse, LocalDateTime.class);
-    strings(Order.OFFSET_TIME, OffsetTime::parse, OffsetTime.class);
-    strings(Order.YEAR_MONTH, YearMonth::parse, YearMonth.class);
-    strings(Order.NATURAL, MonthDay::parse, MonthDay.class);
-    strings(null, Period::parse, Period.class);
-    strings(null, ZoneOffset::of, ZoneOffset.class);
-    strings(null, ZoneId::of, ZoneId.class, ZoneId.of("UTC").getClass());
+    times(Order.INSTANT, Instant.class);
+    times(Order.INSTANT, OffsetDateTime.class);
+    times(Order.INSTANT, ZonedDateTime.class);
+    times(Order.DURATION, Duration.class);
+    times(Order.DATE, LocalDate.class);
+    times(Order.TIME, LocalTime.class);
+    times(Order.DATE_TIME, LocalDateTime.class);
+    times(Order.OFFSET_TIME, OffsetTime.class);
+    times(Order.YEAR_MONTH, YearMonth.class);
+    times(Order.NATURAL, MonthDay.class);
+    times(null, Period.class);
+    times(null, ZoneOffset.class);
+    times(null, ZoneId.class, ZoneId.of("UTC").getClass());
   }
 
   final Class<?> type;
@@ -138,31 +136,6 @@ final class Scalar implements JsonType {
     return new TypeMismatch("is not a valid " + type.getSimpleName());
   }
 
-  void write(Object value, JsonWriter out) {
-    switch (value) {
-      case Boolean truth -> out.literal(truth ? Json.Literal.TRUE : Json.Literal.FALSE);
-      case BigDecimal number -> out.numberWithScale(number);
-
-      case BigInteger number -> out.number(new BigDecimal(number));
-      case Double _, Float _ -> writeFloatingPoint((Number) value, out);
-      case Number number -> out.number(number.longValue());
-      case Year year -> out.number(year.getValue());
-      case YearMonth month -> out.text(Times.text(month));
-      default -> out.text(value.toString());
-    }
-  }
-
-  private static void writeFloatingPoint(Number number, JsonWriter out) {
-    if (!Double.isFinite(number.doubleValue())) {
-      throw new IllegalArgumentException("JSON has no " + number + ".");
-    }
-    if (Double.compare(number.doubleValue(), -0.0) == 0) {
-      out.negativeZero();
-    } else {
-      out.number(new BigDecimal(number.toString()));
-    }
-  }
-
   private static BigDecimal number(JsonText json, int at) {
     requireNumber(json, at);
     return json.decimal(at);
@@ -218,6 +191,10 @@ final class Scalar implements JsonType {
 
   private static void numbers(Reader reader, Class<?>... types) {
     add(Kind.NUMBER, Order.NATURAL, reader, null, types);
+  }
+
+  private static void times(@Nullable Order order, Class<?>... types) {
+    strings(order, requireNonNull(ScalarTypes.TIMES.get(types[0])), types);
   }
 
   private static void strings(
