@@ -11,6 +11,7 @@ import dev.fermata.client.Transaction;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.verification.known.KnownBug;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -99,13 +100,28 @@ class OpenNodeIT {
   }
 
   @Test
-  @KnownBug(number = 1316, failsWith = "the late try")
   void aTryWithoutAStampThatWasHeldBackIsRefused() throws IOException {
-    var node = URI.create(url);
-    try (var held = new Socket(node.getHost(), node.getPort())) {
+    deliverATryAfterTwoLaterRequests(true);
+  }
+
+  @Test
+  @KnownBug(number = 1316, failsWith = "the late try")
+  void soIsOneThatAProxyHeldBeforeItConnected() throws IOException {
+    deliverATryAfterTwoLaterRequests(false);
+  }
+
+  private static void deliverATryAfterTwoLaterRequests(boolean connectsFirst) throws IOException {
+    var node = new InetSocketAddress(URI.create(url).getHost(), URI.create(url).getPort());
+    try (var held = new Socket()) {
+      if (connectsFirst) {
+        held.connect(node);
+      }
       assertThat(statusOf("PUT /v1/admin/read-only", "Host: localhost")).isEqualTo(200);
       assertThat(statusOf("DELETE /v1/admin/read-only", "Host: localhost")).isEqualTo(200);
 
+      if (!connectsFirst) {
+        held.connect(node);
+      }
       held.getOutputStream()
           .write("PUT /v1/admin/read-only HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
 

@@ -86,15 +86,7 @@ final class ClientRoutes {
 
   private void status(Exchange exchange) {
     long waitMillis = Parameters.waitMillis(exchange.parameter("wait"));
-    Consumer<Status> answer =
-        status -> {
-          if (exchange.lacksRoomFor(status.getSerializedSize())) {
-            exchange.refuseForLackOfRoom();
-          } else {
-            exchange.answer(200, Documents.status(status));
-          }
-        };
-    exchange.tenant().status(exchange.subject(), waitMillis, exchange.whenDone(answer));
+    exchange.tenant().status(exchange.subject(), waitMillis, withStatus(exchange, 200));
   }
 
   /** A condition may turn false and true again, so a cancel that has one needs a stamp. */

@@ -32,6 +32,9 @@ final class Exchange {
   /** A smaller document is cheap to build, and the audit log may want it. */
   private static final int LARGE_BYTES = 4 << 10;
 
+  private static final String NO_ROOM =
+      "This node holds too many responses that were not read yet.";
+
   private final Request request;
   private final IntConsumer answered;
   private ByteString body = ByteString.EMPTY;
@@ -55,12 +58,21 @@ final class Exchange {
   }
 
   void arrived(ByteString body, Consumer<Exchange> handler) {
+    var opening = opening();
+    if (opening != null) {
+      opening.requestArrived();
+    }
     long since = System.nanoTime();
     gate.accept(
         () -> {
           millisAtGate = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
           handle(body, handler);
         });
+  }
+
+  /** Null unless this is its connection's first request. */
+  Stamping.@Nullable Opening opening() {
+    return (Stamping.Opening) request.opening();
   }
 
   long millisAtGate() {
@@ -186,7 +198,9 @@ final class Exchange {
    * polls may wait for one large result.
    */
   void answer(int status, long bytes, Supplier<ByteString> json) {
-    if (bytes < LARGE_BYTES || request.hasRoomFor(bytes)) {
+    if (wouldCrowdOut(bytes)) {
+      deferForLackOfRoom();
+    } else if (bytes < LARGE_BYTES || request.hasRoomFor(bytes)) {
       answer(status, json.get());
     } else if (!over) {
       finish(new Response(status, "", headers, ByteString.EMPTY));
@@ -195,13 +209,27 @@ final class Exchange {
   }
 
   /** Whether a document of this size would have to crowd out the responses of late readers. */
-  boolean lacksRoomFor(long bytes) {
+  private boolean lacksRoomFor(long bytes) {
     return bytes > Request.ASSURED_BYTES && !isAbandoned() && !request.hasSpareRoomFor(bytes);
   }
 
   /** Only for a request that has changed nothing. */
-  void refuseForLackOfRoom() {
-    refuse(new Problem(429, "This node holds too many responses that were not read yet."));
+  private void refuseForLackOfRoom() {
+    refuse(new Problem(429, NO_ROOM));
+  }
+
+  /** The routes of the cluster itself are exempt, so that no client can keep operators out. */
+  private boolean wouldCrowdOut(long bytes) {
+    return tenant != null && lacksRoomFor(bytes);
+  }
+
+  /** Every request may be repeated, so one that may have changed something gets "unknown". */
+  private void deferForLackOfRoom() {
+    if (request.method().equals("GET")) {
+      refuseForLackOfRoom();
+    } else {
+      refuse(new Problem(503, NO_ROOM + " The request may have taken effect. Send it again."));
+    }
   }
 
   /** Answers with a page of so many rows, or has a page read that needs no room. */
@@ -232,6 +260,10 @@ final class Exchange {
 
   void answer(int status, CharSequence type, ByteString content) {
     if (over) {
+      return;
+    }
+    if (wouldCrowdOut(content.size())) {
+      deferForLackOfRoom();
       return;
     }
     var response = new Response(status, type, headers, content);

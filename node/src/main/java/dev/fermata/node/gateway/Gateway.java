@@ -30,6 +30,7 @@ public final class Gateway implements Request.Handler {
   private final RequestAudit audit;
   private final Tenant.Backend backend;
   private final Meters meters;
+  private final Stamping stamping;
   private final RequestMemory memory;
   private final BodyAggregator bodies;
   private final BodyAggregator bodiesOfStrangers;
@@ -62,7 +63,7 @@ public final class Gateway implements Request.Handler {
     bodiesOfStrangers = memory.bodiesOfStrangers();
     var parser = new BodyParser(loop, memory.bytesOfAWaitingConnection());
     routes.addAll(new ReplyRoutes(clientService).routes());
-    var stamping = new Stamping(admin, loop);
+    stamping = new Stamping(admin, loop);
     routes.addAll(new ClientRoutes(parser, stamping).routes());
     var inspectionExecutor = new InspectionExecutor(loop);
     routes.add(stamping.route());
@@ -100,6 +101,11 @@ public final class Gateway implements Request.Handler {
 
   private @Nullable Supplier<SslHandler> tls() {
     return accessMode instanceof AccessMode.Locked(var security) ? security.forClients() : null;
+  }
+
+  @Override
+  public Object connected() {
+    return stamping.opened();
   }
 
   @Override

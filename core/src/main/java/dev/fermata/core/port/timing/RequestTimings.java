@@ -56,6 +56,9 @@ public final class RequestTimings extends TimingGroup {
    */
   public static final long PROMPT_STAMP_MILLIS = 1_000;
 
+  /** A new connection that has brought no whole request by then takes a stamp for its first. */
+  public static final long SILENT_OPENING_MILLIS = 5;
+
   /** How often a command repeats its message to the nodes that it waits for. */
   public final long adminRoundMillis = vary(100);
 
