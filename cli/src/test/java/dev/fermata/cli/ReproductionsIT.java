@@ -2,7 +2,6 @@ package dev.fermata.cli;
 
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import dev.fermata.verification.known.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +28,6 @@ class ReproductionsIT {
 
   @Test
   @Execution(CONCURRENT)
-  @KnownBug(number = 96, failsWith = "of another client got (503|no answer)", always = false)
   void otherClientsCommitBesideAWorkflowThatKeepsStartingSuccessors() throws Exception {
     Reproduction.run(scratch, "many_successors.py");
   }

@@ -171,7 +171,7 @@ public final class Lane implements Network.Receiver {
                 reads,
                 feed,
                 grants,
-                refresher::refresh);
+                refresher);
     this.clientService = serviceFor.apply(Party.CLIENTS, snapshots);
     this.clientOfTriggers = serviceFor.apply(Party.TRIGGERS, snapshotsOfTriggers);
     var marks = new RestoreMarks(router);

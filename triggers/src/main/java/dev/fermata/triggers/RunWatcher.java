@@ -127,7 +127,8 @@ final class RunWatcher {
           see(id, new Running(heldUpBy(status)));
           poll(id, loop.timings().workflow().triggerRunPollMillis);
         }
-        case Outcome.Refused<Status>(var why, _) when why == Outcome.Why.NOT_FOUND ->
+        case Outcome.Refused<Status>(var why, _)
+            when why == Outcome.Why.NOT_FOUND || why == Outcome.Why.FORGOTTEN ->
             see(id, new Missing());
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
             see(

@@ -172,7 +172,7 @@ public final class CallsCommand implements Callable<Integer> {
         resolve(client, id, callKey);
         return true;
       } catch (RefusedException refused) {
-        if (refused.status() != 404) {
+        if (refused.status() != 404 && refused.status() != 410) {
           throw refused;
         }
         return false;

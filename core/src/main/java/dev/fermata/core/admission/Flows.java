@@ -2,6 +2,10 @@ package dev.fermata.core.admission;
 
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Tenancy;
+import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.ChannelHashes;
 import java.util.List;
 
@@ -56,6 +60,25 @@ public final class Flows {
   /** The starts of all children of one type are one flow, so they cannot starve other types'. */
   public static int ofChildren(String type) {
     return type.hashCode();
+  }
+
+  public static Tenancy tenancyOf(Start start) {
+    if (start.hasPromisedAt()) {
+      return Tenancy.newBuilder()
+          .setParty(Party.CHILDREN)
+          .setFlowOfSiblings(ofChildren(start.getType()))
+          .build();
+    }
+    return start.getParty() == Party.CLIENTS
+        ? Tenancy.getDefaultInstance()
+        : Tenancy.newBuilder()
+            .setPartyValue(start.getPartyValue())
+            .setTransaction(start.getProgram().isEmpty())
+            .build();
+  }
+
+  public static Tenancy tenancyOf(Wake wake) {
+    return wake.hasStart() ? tenancyOf(wake.getStart()) : wake.getTenancy();
   }
 
   /** A workflow that depends on no channel is a flow of its own. */

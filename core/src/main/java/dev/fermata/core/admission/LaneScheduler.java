@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of a lane's waiting work runs next. It serves the {@link Priority classes} in
- * order, the {@link Tenant tenants} of a class in turn, and the {@link Flows flows} of a tenant in
+ * Decides which of a lane's waiting work runs next. It serves the {@link Tenant tenants} in turn,
+ * the {@link Priority classes} of a tenant in order, and the {@link Flows flows} of a class in
  * turn. While there is room, a task runs in the turn of the event loop in which it was submitted.
  *
  * <p>There is room while the work in progress is below the {@link ConcurrencyLimit}, and the turn's
@@ -43,6 +43,12 @@ public final class LaneScheduler {
   private static final int TASKS_IN_A_BATCH = 8;
 
   private static final int CLASSES = Priority.values().length;
+
+  /**
+   * Commits and answers go first, whoever's they are. The other classes order only one tenant's
+   * work, or its resumes could use up every time slice, and another's starts would get none.
+   */
+  private static final int URGENT_CLASSES = Priority.RESUME.ordinal();
 
   private static final Comparator<Tenant> LEAST_USED =
       Comparator.comparing(Tenant::share, Share.LEAST_USED);
@@ -349,17 +355,27 @@ public final class LaneScheduler {
       int flow,
       int bytes,
       Consumer<Permit> work) {
-    var children = team(namespace).children;
-    var siblings = children.queue(Priority.START).flow(flowOfStarts);
+    var place = holdBackSiblings(namespace, flowOfStarts);
+    team(namespace)
+        .children
+        .submit(
+            priority,
+            flow,
+            bytes,
+            permit -> {
+              place.run();
+              work.accept(permit);
+            });
+  }
+
+  /** Takes such a place for a child that waits elsewhere. Run the result once, to give it up. */
+  public Runnable holdBackSiblings(Namespace namespace, int flowOfStarts) {
+    var siblings = team(namespace).children.queue(Priority.START).flow(flowOfStarts);
     siblings.occupy();
-    children.submit(
-        priority,
-        flow,
-        bytes,
-        permit -> {
-          siblings.finished(1);
-          work.accept(permit);
-        });
+    return () -> {
+      siblings.finished(1);
+      serveSoon();
+    };
   }
 
   /** Runs one slice of long work when the lane has nothing more urgent. It is never refused. */
@@ -495,8 +511,18 @@ public final class LaneScheduler {
     if (shares.areSeveralInUse()) {
       tenants.sort(LEAST_USED);
     }
-    for (int priority = 0; priority < CLASSES; priority++) {
-      for (int turn = 0; turn < tenants.size(); turn++) {
+    for (int priority = 0; priority < URGENT_CLASSES; priority++) {
+      if (serveInTurn(priority, priority + 1, now, extended)) {
+        return true;
+      }
+    }
+    return serveInTurn(URGENT_CLASSES, CLASSES, now, extended);
+  }
+
+  /** Serves the first tenant that can be served in any of these classes. */
+  private boolean serveInTurn(int fromClass, int toClass, long now, boolean extended) {
+    for (int turn = 0; turn < tenants.size(); turn++) {
+      for (int priority = fromClass; priority < toClass; priority++) {
         var queue = tenants.get(turn).queues.get(priority);
         if (queue.size() > 0 && (refuseOldest(queue, now) || start(queue, now, extended))) {
           return true;

@@ -42,9 +42,11 @@ final class LogTail {
     boolean lostCancel = home.hasCancel() && isUncancelled((HomeResponse) result);
     // A child's shard may have been sealed before the child arrived, so "children started" counts
     // only if its position is below the backup's. A restored starter may thus list a workflow that
-    // was unpinned after the image, and so the pin must stay.
+    // was unpinned after the image, and so the pin must stay. So must an announcement.
     boolean mayBeTooLate =
-        home.hasUnpin() || (home.hasChildrenStarted() && !home.hasChildrenStartedAt());
+        home.hasUnpin()
+            || home.hasRetract()
+            || (home.hasChildrenStarted() && !home.hasChildrenStartedAt());
     if (!lostCancel && !command.hasWriteMode() && !mayBeTooLate) {
       if (home.getAppend().hasEnding() && !((HomeResponse) result).getAppended().getAccepted()) {
         refusedEndings.add(commands.size());
@@ -120,7 +122,8 @@ final class LogTail {
           DECIDE,
           FORGET,
           PURGE,
-          PIN,
+          ANNOUNCE,
+          RETRACT,
           UNPIN,
           FENCE,
           KIND_NOT_SET ->

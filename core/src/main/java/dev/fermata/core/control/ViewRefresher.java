@@ -11,7 +11,15 @@ public final class ViewRefresher {
 
   private final Consumer<Runnable> fetch;
   private List<Runnable> gathering = new ArrayList<>();
-  private boolean asking;
+
+  /** Those who wait for the request in flight. */
+  private List<Runnable> sent = new ArrayList<>();
+
+  /** Requests are numbered from 1. */
+  private long lastWanted;
+
+  private long lastSent;
+  private long lastAnswered;
 
   public ViewRefresher(Router router) {
     this(then -> ControlRequests.refresh(router, then));
@@ -27,9 +35,24 @@ public final class ViewRefresher {
    * many are waiting already it never does, so callers need a deadline.
    */
   public void refresh(Runnable then) {
-    if (gathering.size() < MAX_WAITING) {
-      gathering.add(then);
-      ask();
+    await(begin(), then);
+  }
+
+  /** The first half of {@link #refresh}, for one who has to wait for something else anyway. */
+  public long begin() {
+    long request = lastSent + 1;
+    lastWanted = request;
+    ask();
+    return request;
+  }
+
+  /** The second half. It calls back at once if that request is answered. */
+  public void await(long request, Runnable then) {
+    var waiting = request == lastSent ? sent : gathering;
+    if (request <= lastAnswered) {
+      then.run();
+    } else if (waiting.size() < MAX_WAITING) {
+      waiting.add(then);
     }
   }
 
@@ -42,15 +65,16 @@ public final class ViewRefresher {
   }
 
   private void ask() {
-    if (asking || gathering.isEmpty()) {
+    if (lastAnswered < lastSent || lastWanted == lastSent) {
       return;
     }
     var batch = gathering;
+    sent = batch;
     gathering = new ArrayList<>();
-    asking = true;
+    lastSent++;
     fetch.accept(
         () -> {
-          asking = false;
+          lastAnswered++;
           ask();
           batch.forEach(Runnable::run);
         });

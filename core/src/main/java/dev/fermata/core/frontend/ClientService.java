@@ -67,6 +67,10 @@ public final class ClientService {
     private final long arrivedAtMillis = loop.millis();
     private Consumer<Admitted> next;
     private boolean keepsPlace;
+    private boolean isLetIn;
+
+    /** If it had to wait at the door, the request for the view that was made meanwhile. */
+    private long viewRequest;
 
     private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
       this.id = id;
@@ -90,6 +94,7 @@ public final class ClientService {
 
     @Override
     public void letIn() {
+      isLetIn = true;
       var withBody = next;
       next = _ -> {};
       withBody.accept(this);
@@ -113,6 +118,7 @@ public final class ClientService {
       keepPlace();
       var request = open(start, timings.timeoutMillis);
       load(
+          viewRequest == 0 ? withAllDeploys.begin() : viewRequest,
           start.getType(),
           request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
           request.whileOpen(
@@ -178,7 +184,7 @@ public final class ClientService {
   private final Snapshots snapshots;
   private final ChangeFeed feed;
   private final GrantGate grants;
-  private final Consumer<Runnable> withAllDeploys;
+  private final ViewRefresher withAllDeploys;
   private final ViewRefresher refresher;
 
   public ClientService(
@@ -191,7 +197,7 @@ public final class ClientService {
       Snapshots snapshots,
       ChangeFeed feed,
       GrantGate grants,
-      Consumer<Runnable> withAllDeploys) {
+      ViewRefresher withAllDeploys) {
     this.router = router;
     this.loop = loop;
     this.timings = loop.timings().request();
@@ -239,6 +245,10 @@ public final class ClientService {
     if (mayAskAbout(id, then)) {
       var start = new Admitted(id, then, next);
       start.window.enter(bytes, start);
+      if (!start.isLetIn) {
+        // Otherwise it would spend up to two more round trips in its place in the window.
+        start.viewRequest = withAllDeploys.begin();
+      }
     }
   }
 
@@ -278,6 +288,7 @@ public final class ClientService {
         then,
         clientRequest ->
             load(
+                withAllDeploys.begin(),
                 type,
                 why -> clientRequest.refuse(Why.INVALID, why),
                 program -> {
@@ -482,7 +493,8 @@ public final class ClientService {
   }
 
   /** Loads the program of a workflow type, as of the latest deploy that has returned. */
-  private void load(String type, Consumer<String> missing, Consumer<Program> then) {
+  private void load(
+      long viewRequest, String type, Consumer<String> missing, Consumer<Program> then) {
     Runnable load =
         () -> {
           var hash = router.view().getTypesMap().get(type);
@@ -498,7 +510,8 @@ public final class ClientService {
               "No deployed program has the workflow type '%s'. The types are %s."
                   .formatted(Namespace.localName(type), types));
         };
-    withAllDeploys.accept(() -> refresher.refreshUnless(router.view().containsTypes(type), load));
+    withAllDeploys.await(
+        viewRequest, () -> refresher.refreshUnless(router.view().containsTypes(type), load));
   }
 
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
@@ -554,7 +567,7 @@ public final class ClientService {
               "A request with the id '"
                   + id
                   + "' has committed or aborted, and its outcome is no longer kept."
-                  + " If this is not a repeat of it, choose a new id.");
+                  + " A new request needs a new id.");
       case OVERLOADED ->
           clientRequest.refuseForOverload(
               response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());

@@ -83,6 +83,8 @@ public final class MessageSender {
         request.refuse(Why.INVALID, "The message is not recorded: " + response.getUnreadable());
       } else if (response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW) {
         request.refuse(Why.NOT_FOUND, "There is no workflow '" + workflow + "'.");
+      } else if (response.getRefusal() == HomeResponse.Refusal.ID_USED) {
+        gone(Why.FORGOTTEN, "has ended, and its outcome is no longer kept.");
       } else if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
         request.deferForReadOnly();
       } else {

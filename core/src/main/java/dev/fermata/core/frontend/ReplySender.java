@@ -76,6 +76,10 @@ record ReplySender(ClientService service, Loop loop) {
           clientRequest.refuse(
               Why.GONE,
               "The call has failed or timed out, was lost or cancelled, or its workflow has ended.");
+      case MAY_BE_ASKED_AGAIN ->
+          clientRequest.refuse(
+              Why.CONFLICT,
+              "The attempt that made this call has ended, so nothing is recorded. Keep the result: its consumer may ask again under the same key.");
       case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
           clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
     }

@@ -7,6 +7,7 @@ import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.Request;
 import java.util.function.Consumer;
@@ -60,7 +61,19 @@ public final class HistoryExporter<T> {
         router.ask(
             Groups.ofShard(router.homeOf(extract.getWorkflow())),
             request.build(),
-            response -> add(response.getInspect().getExtracted(), fetched));
+            response -> {
+              if (response.getHome().getRefusal() == HomeResponse.Refusal.ID_USED) {
+                var why =
+                    "'" + first.getWorkflow() + "' has ended, and its outcome is no longer kept.";
+                end(new Outcome.Refused<>(Why.FORGOTTEN, why));
+              } else if (response.hasHome()) {
+                end(
+                    new Outcome.Unknown<>(
+                        "Its parent has announced it, but it has not started yet."));
+              } else {
+                add(response.getInspect().getExtracted(), fetched);
+              }
+            });
     waitFor(pending::cancel);
   }
 

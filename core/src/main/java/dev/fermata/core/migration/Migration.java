@@ -98,7 +98,7 @@ final class Migration {
       case Outcome.Refused<Extracted>(var why, var detail) ->
           end(
               switch (why) {
-                case NOT_FOUND -> Kind.NOT_FOUND;
+                case NOT_FOUND, FORGOTTEN -> Kind.NOT_FOUND;
                 case OVERLOADED -> Kind.UNKNOWN;
                 default -> Kind.REFUSED;
               },

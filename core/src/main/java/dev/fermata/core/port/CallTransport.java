@@ -177,7 +177,8 @@ public interface CallTransport {
   /**
    * No response arrived.
    *
-   * @param unsent no byte of the request was sent. Otherwise it may or may not have arrived
+   * @param unsent the service has surely not acted. For a once call, no byte of it was sent.
+   *     Otherwise it may or may not have arrived
    */
   record Broken(String why, boolean unsent) implements Result {
     /** See {@link CallTransport#repeat}. */

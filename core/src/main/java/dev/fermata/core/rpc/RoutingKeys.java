@@ -36,7 +36,7 @@ public final class RoutingKeys {
     return switch (request.getKindCase()) {
       case START -> request.getStart().getWorkflow();
       case CHILD -> request.getChild().getWorkflow();
-      case PIN -> request.getPin().getIdsList().stream().findFirst().orElse(null);
+      case ANNOUNCE -> request.getAnnounce().getIdsList().stream().findFirst().orElse(null);
       case CHILDREN_OF -> request.getChildrenOf();
       case LOOK_UP -> request.getLookUp().getWorkflow();
       case APPEND -> request.getAppend().getWorkflow();

@@ -1,13 +1,19 @@
 package dev.fermata.core.worker;
 
 import dev.fermata.core.admission.Holdings;
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.FairLines;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +35,13 @@ final class ActiveRuns {
    * @param revision the highest that its home's log is known to have had
    * @param bytes what it needed when it last ran, if that is known
    */
-  record Waiting(String workflow, long revision, boolean readAgain, long bytes) {
+  record Waiting(String workflow, long revision, boolean readAgain, long bytes, Tenancy tenancy) {
     Wake wake() {
       return Wake.newBuilder()
           .setWorkflow(workflow)
           .setRevision(revision)
           .setReadAgain(readAgain)
+          .setTenancy(tenancy)
           .build();
     }
 
@@ -43,7 +50,8 @@ final class ActiveRuns {
           workflow,
           Math.max(revision, later.revision),
           readAgain || later.readAgain,
-          Math.max(bytes, later.bytes));
+          Math.max(bytes, later.bytes),
+          tenancy);
     }
   }
 
@@ -54,10 +62,18 @@ final class ActiveRuns {
 
   private final Holdings<Namespace> holdings = new Holdings<>();
   private final Map<String, Waiting> waiting = new HashMap<>();
-  private final FairLines<String> lines = new FairLines<>(Namespace::of);
 
-  ActiveRuns(MemoryBudget budget) {
-    memory = budget.open(MemoryBudget.Use.ACTIVE_RUNS);
+  /** Clients, children and triggers get room in turn, and so do the namespaces of each. */
+  private final SequencedMap<Party, FairLines<String>> lines = new LinkedHashMap<>();
+
+  /** A child that waits here holds back the starts of its type, until its task is run. */
+  private final Map<String, Runnable> placesOfChildren = new HashMap<>();
+
+  private final LaneScheduler scheduler;
+
+  ActiveRuns(LaneScheduler scheduler) {
+    this.scheduler = scheduler;
+    memory = scheduler.memory().open(MemoryBudget.Use.ACTIVE_RUNS);
   }
 
   boolean contains(Run run) {
@@ -132,21 +148,35 @@ final class ActiveRuns {
   }
 
   /** Whether a workflow that has no run may have one now. */
-  boolean admits(String workflow) {
+  boolean admits(String workflow, Tenancy tenancy) {
     var namespace = Namespace.of(workflow);
-    return !lines.namespaces().contains(namespace) && hasRoom(namespace);
+    return !linesOf(tenancy).namespaces().contains(namespace) && hasRoom(namespace);
   }
 
   /** A workflow that waits already keeps its place. */
   void enqueue(Waiting workflow) {
-    waiting.merge(workflow.workflow, workflow, Waiting::and);
-    lines.add(workflow.workflow);
+    var id = workflow.workflow;
+    if (!waiting.containsKey(id)) {
+      linesOf(workflow.tenancy).add(id);
+      if (workflow.tenancy.getParty() == Party.CHILDREN) {
+        placesOfChildren.put(
+            id, scheduler.holdBackSiblings(Namespace.of(id), workflow.tenancy.getFlowOfSiblings()));
+      }
+    }
+    waiting.merge(id, workflow, Waiting::and);
   }
 
   void dequeue(String workflow) {
-    if (waiting.remove(workflow) != null) {
-      lines.remove(workflow);
+    var removed = waiting.remove(workflow);
+    if (removed != null) {
+      linesOf(removed.tenancy).remove(workflow);
+      Optional.ofNullable(placesOfChildren.remove(workflow)).ifPresent(Runnable::run);
     }
+  }
+
+  /** Leaves all that wait to their homes. */
+  void dequeueAll() {
+    waiting.keySet().stream().sorted().toList().forEach(this::dequeue);
   }
 
   boolean hasWaiting() {
@@ -155,8 +185,20 @@ final class ActiveRuns {
 
   /** Removes the next namespace's oldest workflow, if there is room for it. */
   @Nullable Waiting admitNext() {
-    var next = lines.poll(this::hasRoom);
-    return next == null ? null : waiting.remove(next);
+    for (var party : lines.entrySet()) {
+      var id = party.getValue().poll(this::hasRoom);
+      if (id != null) {
+        var next = waiting.get(id);
+        lines.putLast(party.getKey(), party.getValue());
+        dequeue(id);
+        return next;
+      }
+    }
+    return null;
+  }
+
+  private FairLines<String> linesOf(Tenancy tenancy) {
+    return lines.computeIfAbsent(tenancy.getParty(), _ -> new FairLines<>(Namespace::of));
   }
 
   private boolean hasRoom(Namespace namespace) {

@@ -35,30 +35,27 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
       queueAsLarge(bytes);
       return;
     }
+    var children = returned.ending().getCommitActions().getWorkflowsList();
+    if (run.announcer == null || !run.announcer.covers(children)) {
+      announce(children);
+      return;
+    }
     Consumer<LatestDeploy> loaded = run.then(latest -> order(latest.apply(), returned.deltas()));
     worker.grants.withCurrentView(
         () -> {
-          var children = returned.ending().getCommitActions().getWorkflowsList();
-          if (children.size() <= ChildPins.MAX_CHILDREN
-              && (run.childPins == null || !run.childPins.covers(children))) {
-            pin(children);
-            return;
-          }
           var latest = new LatestDeploy(worker, returned.ending());
           latest.load(() -> loaded.accept(latest));
         });
   }
 
-  /**
-   * It keeps its permit, which bounds the pins under way, but no turn, since a home may be down.
-   */
-  private void pin(List<Start> children) {
+  /** It keeps its permit, which bounds the ids under way, but no turn, since a home may be down. */
+  private void announce(List<Start> children) {
     run.conflictRetry.leave();
-    var pins = new ChildPins(worker.router, run.id, children);
-    run.childPins = pins;
-    run.cancelRequest = pins::cancel;
-    Consumer<Boolean> pinned = run.then(_ -> {});
-    pins.pin(() -> pinned.accept(true));
+    var announcer = new ChildAnnouncer(worker.router, run.id, children);
+    run.announcer = announcer;
+    run.cancelRequest = announcer::cancel;
+    Consumer<Boolean> announced = run.then(_ -> {});
+    announcer.announce(() -> announced.accept(true));
   }
 
   /**

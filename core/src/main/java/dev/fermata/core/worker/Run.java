@@ -109,7 +109,7 @@ final class Run {
   /** Cancels the last snapshot read or load, which would keep the run on the heap. */
   Runnable cancelRequest = () -> {};
 
-  @Nullable ChildPins childPins;
+  @Nullable ChildAnnouncer announcer;
 
   Run(String id, Worker worker) {
     this.id = id;
@@ -166,7 +166,11 @@ final class Run {
   /** What must be remembered to run the workflow again. */
   ActiveRuns.Waiting asWaiting() {
     return new ActiveRuns.Waiting(
-        id, inbox.newest().getRevision(), inbox.takeReadAgain() || mustRecheck, activeBytes());
+        id,
+        inbox.newest().getRevision(),
+        inbox.takeReadAgain() || mustRecheck,
+        activeBytes(),
+        permit.tenancy());
   }
 
   /**

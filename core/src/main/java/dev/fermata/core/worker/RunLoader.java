@@ -118,7 +118,6 @@ final class RunLoader {
       loaded.addAllUnsentMemos(unsentMemos);
     }
     var history = loaded.setMaxCheckpointBytes(run.supervision.maxCheckpointBytes()).build();
-    run.permit.startedBy(start);
     run.memory.opened(history);
     run.parkNow |= resumes && Flows.isLarge(history.getSerializedSize());
     var opening =

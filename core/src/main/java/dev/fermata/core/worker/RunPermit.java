@@ -6,7 +6,7 @@ import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.Revisions;
 import dev.fermata.core.schema.Party;
-import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.Namespace;
 import java.util.function.Consumer;
@@ -30,21 +30,11 @@ final class RunPermit {
   private boolean queuedAsLarge;
   private boolean countsAsLarge;
   private boolean closed;
-  private boolean isTransaction;
   private Namespace namespace = Namespace.DEFAULT;
-  private Party party = Party.CLIENTS;
+  private Tenancy tenancy = Tenancy.getDefaultInstance();
 
-  /** If a commit has started the workflow, the flow in which its siblings wait to be started. */
-  private @Nullable Integer flowOfSiblings;
-
-  /** A child that waits for the lane holds back the starts of its type, which cannot be refused. */
-  void startedBy(Start start) {
-    if (start.hasPromisedAt()) {
-      flowOfSiblings = Flows.ofChildren(start.getType());
-    } else if (start.getParty() != Party.CLIENTS) {
-      party = start.getParty();
-      isTransaction = start.getProgram().isEmpty();
-    }
+  Tenancy tenancy() {
+    return tenancy;
   }
 
   /**
@@ -63,7 +53,7 @@ final class RunPermit {
             then.run();
           };
       namespace = Namespace.of(wake.getWorkflow());
-      startedBy(wake.getStart());
+      tenancy = Flows.tenancyOf(wake);
       int inputBytes = wake.getStart().getInput().size();
       if (Flows.isLarge(inputBytes)) {
         countsAsLarge = true;
@@ -109,16 +99,19 @@ final class RunPermit {
         });
   }
 
+  /** A child that waits for the lane holds back the starts of its type, which cannot be refused. */
   private void submit(
       LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
-    if (flowOfSiblings == null) {
+    var party = tenancy.getParty();
+    if (party != Party.CHILDREN) {
       var tenant =
-          isTransaction
+          tenancy.getTransaction()
               ? scheduler.tenantOfRequest(namespace, party)
               : scheduler.tenant(namespace, party);
       tenant.submit(priority, flow, bytes, granted);
     } else {
-      scheduler.submitCausedBy(namespace, flowOfSiblings, priority, flow, bytes, granted);
+      scheduler.submitCausedBy(
+          namespace, tenancy.getFlowOfSiblings(), priority, flow, bytes, granted);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fermata.core.worker;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.Share;
@@ -82,7 +83,7 @@ public final class Worker {
     this.loop = loop;
     this.scheduler = scheduler;
     this.idleMemory = scheduler.memory().open(MemoryBudget.Use.IDLE_RUNS);
-    this.active = new ActiveRuns(scheduler.memory());
+    this.active = new ActiveRuns(scheduler);
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
     this.supervisor = supervisor;
@@ -108,13 +109,14 @@ public final class Worker {
       if (run != null) {
         forget(run);
       }
-    } else if (runs.containsKey(id) || active.admits(id)) {
+    } else if (runs.containsKey(id) || active.admits(id, Flows.tenancyOf(wake))) {
       wake(runs.computeIfAbsent(id, _ -> new Run(id, this)), wake);
     } else {
       // A start that came ahead of the log may never get its revision.
       long revision = wake.getStartNonce() == 0 ? wake.getRevision() : 0;
       int bytes = wake.getSerializedSize();
-      active.enqueue(new ActiveRuns.Waiting(id, revision, wake.getReadAgain(), bytes));
+      active.enqueue(
+          new ActiveRuns.Waiting(id, revision, wake.getReadAgain(), bytes, Flows.tenancyOf(wake)));
     }
   }
 
@@ -164,7 +166,7 @@ public final class Worker {
         && active.mayGiveWay(run)
         && !run.isContending()
         && (run.checker.needsLeaderlessShard()
-            || (run.childPins != null && run.childPins.needsLeaderlessShard()));
+            || (run.announcer != null && run.announcer.needsLeaderlessShard()));
   }
 
   /**
@@ -241,6 +243,7 @@ public final class Worker {
 
   private void stopRuns() {
     caller.beginToStop();
+    active.dequeueAll();
     runs.keySet().stream().sorted().map(runs::get).toList().forEach(this::forget);
   }
 

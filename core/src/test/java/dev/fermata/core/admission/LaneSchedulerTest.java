@@ -92,6 +92,28 @@ class LaneSchedulerTest {
   }
 
   @Test
+  void soDoesOneWhoseRunsEachUseUpATimeSlice() {
+    for (int i = 0; i < 200; i++) {
+      scheduler
+          .tenant(Namespace.DEFAULT, Party.CHILDREN)
+          .submit(
+              Priority.RESUME,
+              ++flows,
+              0,
+              permit -> {
+                loop.block(50);
+                permit.release();
+              });
+    }
+    loop.runFor(100);
+    offer(Priority.START, Flows.CLIENTS, "put", 5);
+    offer(Priority.READ, 1, "read", 5);
+    loop.runFor(200);
+    assertThat(started).containsExactly("put", "read");
+    assertThat(scheduler.waiting()).isGreaterThan(100);
+  }
+
+  @Test
   void twoBusyTenantsGetHalfOfTheLaneEach() {
     loop.setLagMillis(30);
     for (int i = 0; i < 20_000; i++) {

@@ -2,26 +2,71 @@ package dev.fermata.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Priority;
+import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Tenancy;
+import dev.fermata.core.space.leader.VirtualLoop;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ActiveRuns.Waiting;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WaitingRunsTest {
+  private static final Tenancy CLIENT = Tenancy.getDefaultInstance();
+  private static final Tenancy CHILD =
+      Tenancy.newBuilder().setParty(Party.CHILDREN).setFlowOfSiblings(7).build();
+
+  private final VirtualLoop loop = new VirtualLoop(0);
+  private final LaneScheduler scheduler = new LaneScheduler(0, loop, Budgets.DEFAULT, Monitor.NONE);
+  private final ActiveRuns runs = new ActiveRuns(scheduler);
+
   @Test
   void namespacesGetRoomInTurn() {
-    var runs = new ActiveRuns(new MemoryBudget(1 << 30));
     var shops = Namespace.named("shop").stored("po");
     var ended = Namespace.named("desk").stored("po");
     Stream.of("a", "b", "c", ended, shops)
-        .forEach(id -> runs.enqueue(new Waiting(id, 1, false, 0)));
+        .forEach(id -> runs.enqueue(new Waiting(id, 1, false, 0, CLIENT)));
     runs.dequeue(ended);
 
     assertThat(Stream.generate(runs::admitNext).takeWhile(Objects::nonNull))
         .map(Waiting::workflow)
         .containsExactly("a", shops, "b", "c");
-    assertThat(runs.admits("d")).isTrue();
+    assertThat(runs.admits("d", CLIENT)).isTrue();
+  }
+
+  @Test
+  void soDoClientsAndChildrenAndAChildStaysOne() {
+    Stream.of("a", "b", "c").forEach(id -> runs.enqueue(new Waiting(id, 1, false, 0, CHILD)));
+    runs.enqueue(new Waiting("put", 1, false, 0, CLIENT));
+
+    var admitted = Stream.generate(runs::admitNext).takeWhile(Objects::nonNull).toList();
+
+    assertThat(admitted).map(Waiting::workflow).containsExactly("a", "put", "b", "c");
+    assertThat(admitted)
+        .map(it -> Flows.tenancyOf(it.wake()))
+        .containsExactly(CHILD, CLIENT, CHILD, CHILD);
+  }
+
+  @Test
+  void childrenThatWaitForRoomHoldBackTheStartsOfTheirSiblings() {
+    for (int i = 0; i < 1_000; i++) {
+      runs.enqueue(new Waiting("c" + i, 1, false, 0, CHILD));
+    }
+    var started = new AtomicBoolean();
+    scheduler
+        .tenant(Namespace.DEFAULT, Party.CHILDREN)
+        .submit(Priority.START, 7, 0, _ -> started.set(true));
+    loop.runFor(100);
+    assertThat(started).isFalse();
+
+    runs.dequeueAll();
+    loop.runFor(1);
+    assertThat(started).isTrue();
   }
 }

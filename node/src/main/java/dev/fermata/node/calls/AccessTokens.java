@@ -31,6 +31,9 @@ final class AccessTokens {
   /** A lent token's lifetime. Whole seconds would let it be used after the keeper's renewal. */
   private static final String LENT_MILLIS = "fermata_lent_millis";
 
+  /** Whether the keeper has had the token for longer than it counts as new. */
+  private static final String LENT_AS_OLD = "fermata_lent_as_old";
+
   private static final long MAX_LIFE_SECONDS = 86_400;
 
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
@@ -59,6 +62,8 @@ final class AccessTokens {
   private String lastError = "";
   private String lastDropped = "";
   private boolean isBorrowed;
+  private long fetchedAt;
+  private String lastLentAsOld = "";
 
   /** A server may bind a token to the address that has asked for it. */
   private boolean mayBorrow = true;
@@ -141,6 +146,8 @@ final class AccessTokens {
         Map.<String, Json>of(
             "access_token",
             new Json.Text(lent),
+            LENT_AS_OLD,
+            now - fetchedAt > COUNTS_AS_NEW_MILLIS ? Json.Literal.TRUE : Json.Literal.FALSE,
             LENT_MILLIS,
             new Json.Decimal(BigDecimal.valueOf(millis)));
     return new Json.Fields(new TreeMap<>(fields)).canonical();
@@ -161,8 +168,15 @@ final class AccessTokens {
   /**
    * Passes a call's result on, and drops the token if the result is a 401. The call is not resent
    * here, because only its home may decide that.
+   *
+   * @param needsNew whether the call was to have a new token. The keeper's may be as dead as the
+   *     last, but replacing it unasked would end it for all. So its 401 is no answer
    */
-  void observe(String used, CallTransport.Result result, Consumer<CallTransport.Result> then) {
+  void observe(
+      String used,
+      boolean needsNew,
+      CallTransport.Result result,
+      Consumer<CallTransport.Result> then) {
     if (!(result instanceof CallTransport.Responded response)
         || response.status() != UNAUTHORIZED) {
       noteAcceptance(result);
@@ -170,6 +184,10 @@ final class AccessTokens {
       return;
     }
     dropIfCurrent(used);
+    if (needsNew && wasLentAsOld(used)) {
+      then.accept(new CallTransport.Broken("it got 401 for the token of another node", true));
+      return;
+    }
     then.accept(
         new CallTransport.Responded(
             UNAUTHORIZED, response.body(), response.headers(), response.truncated(), true));
@@ -183,6 +201,10 @@ final class AccessTokens {
     if (token != null && clock.millis() >= newUntil) {
       drop();
     }
+  }
+
+  private synchronized boolean wasLentAsOld(String used) {
+    return used.equals(lastLentAsOld);
   }
 
   private synchronized void dropIfCurrent(String used) {
@@ -247,6 +269,12 @@ final class AccessTokens {
             ? Math.clamp(millis.longValue(), 0, 1_000 * MAX_LIFE_SECONDS)
             : 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
     token = text;
+    fetchedAt = clock.millis();
+    if (json.at(List.of(LENT_AS_OLD)) == Json.Literal.TRUE) {
+      lastLentAsOld = text;
+    } else if (text.equals(lastLentAsOld)) {
+      lastLentAsOld = ""; // The server has given the same token again.
+    }
     nextFetchAt = askedAt + lifeMillis / 2;
     expiresAt = askedAt + lifeMillis * 9 / 10;
     return text;

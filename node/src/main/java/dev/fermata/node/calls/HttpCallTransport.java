@@ -198,7 +198,7 @@ public final class HttpCallTransport implements CallTransport {
                   open.requestHeaders(),
                   loop,
                   gate,
-                  result -> source.observe(token, result, then));
+                  result -> source.observe(token, post.http().getNeedsNewToken(), result, then));
           pendingCall.accessToken = token;
           open.pool().send(pendingCall);
         },

@@ -274,7 +274,7 @@ paths:
       summary: Answer a call that a service accepted with 202
       description: >
         It is 400 for a success that the program could not read, which is not recorded. It is 410 if the call
-        has timed out, was lost or cancelled, or its workflow has ended.
+        has timed out, was lost or cancelled, or its workflow has ended. But it is 409 if a consumer may ask again under the same key.
       parameters:
         - name: token
           in: path

@@ -3,10 +3,12 @@ package dev.fermata.node.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.rpc.TokenKeeper.Lender;
+import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import io.vertx.core.Vertx;
@@ -69,6 +71,21 @@ class SingleTokenServerTest {
   }
 
   @Test
+  void aTokenThatTheKeeperHasLongHeldDoesNotUseUpTheRetry() throws InterruptedException {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    assertThat(statusAt(other)).isEqualTo(200);
+    issued.incrementAndGet();
+    assertThat(Stream.of(keeper, keeper).map(this::statusAt)).containsExactly(401, 200);
+    Thread.sleep(1_100);
+    issued.incrementAndGet();
+    assertThat(statusAt(other)).isEqualTo(401);
+
+    assertThat(retryAt(other)).matches(it -> it instanceof Broken broken && broken.unsent());
+    assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
+  }
+
+  @Test
   void aNodeWithAnotherClientFetchesItsOwn() throws IOException {
     var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
 
@@ -97,6 +114,14 @@ class SingleTokenServerTest {
 
   private int statusAt(HttpCallTransport node) {
     return ((Responded) call(threads.loops().getFirst(), node, url).join()).status();
+  }
+
+  private Result retryAt(HttpCallTransport node) {
+    var http = HttpOptions.newBuilder().setNeedsNewToken(true).build();
+    var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0, http);
+    var result = new CompletableFuture<Result>();
+    threads.loops().getFirst().execute(() -> node.send(post, result::complete));
+    return result.join();
   }
 
   private ServiceCredentials credentialsOf(String client) throws IOException {

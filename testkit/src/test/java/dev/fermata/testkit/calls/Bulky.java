@@ -20,4 +20,14 @@ public final class Bulky {
       return e.kind() + " " + e.header("Set-Cookie").orElse("without a cookie");
     }
   }
+
+  /** Starts as many children as the text says, and returns the id of the last. */
+  @Workflow
+  public static String delegate(Flow flow, Text count) {
+    var last = "";
+    for (int i = 0; i < Integer.parseInt(count.text()); i++) {
+      last = flow.startAfterCommit("fetch", count);
+    }
+    return last;
+  }
 }

@@ -170,6 +170,26 @@ class ConsumerDeedsTest {
   }
 
   @Test
+  void aPostGetsNo410IfTheNextAttemptMaySendItsKeyAgain() {
+    bank.respond(202, 200);
+    cluster.latencyMillis = 120_000;
+    consume("chargeOrLinger");
+    cluster.latencyMillis = 1;
+    var first = cluster.arrivals.getFirst().post();
+    while (!cluster.status(first.workflow()).hasEnding()) {
+      cluster.scheduler.runFor(50);
+    }
+
+    var answer = ByteString.copyFromUtf8("{\"ref\":\"paid\"}");
+    var client = cluster.lane().clientService();
+    var receipt = cluster.<Receipt>ask(then -> client.reply(first.replyToken(), 200, answer, then));
+    cluster.pass(ofMinutes(1));
+
+    assertThat(bank.keys()).hasSize(2).containsOnly(bank.keys().getFirst());
+    assertThat(receipt.toString()).contains("CONFLICT", "Keep");
+  }
+
+  @Test
   void anAttemptThatMeetsAReservationAfterADeedWaitsAndCounts() {
     bank.put("stop", "stops", "{'id': 'o1', 'how': ''}", 1);
     bank.start("holder", "holdAStop", "o1", "");

@@ -12,10 +12,10 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -67,10 +67,23 @@ class EarlyNewsOfAChildTest {
   }
 
   @Test
-  @KnownBug(number = 869, failsWith = "There is no workflow")
   void alsoIfItHasManySiblings() {
     type = "delegateToMany";
     aServiceFindsTheChildThatAnAfterCommitCallNames();
+  }
+
+  @Test
+  void soDoesAnOperatorWhoLooksIntoIt() {
+    var shown = new ArrayList<Outcome<?>>();
+    startParents();
+    fleet.scheduler.runFor(200);
+    var inspector = fleet.node("n1").lane(0).inspector();
+    for (int i = 0; i < PARENTS; i++) {
+      inspector.inspect("child-p" + i, shown::add);
+    }
+
+    fleet.awaitThat("all were shown", () -> shown.size() == PARENTS);
+    assertThat(shown).allMatch(Outcome.Done.class::isInstance);
   }
 
   @Test
@@ -114,6 +127,37 @@ class EarlyNewsOfAChildTest {
 
     assertThat(fleet.<Outcome<Status>>await(then -> clients.status("child-p1", 0, then)))
         .isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void theChildOfAParentThatNeverCommitsIsNotThereAndIsForgotten() {
+    startParents();
+    var announced = new AtomicBoolean();
+    fleet.dropped =
+        (_, packet) -> {
+          announced.compareAndSet(false, packet.getRequest().getHome().hasAnnounce());
+          return announced.get() && packet.hasIncrement();
+        };
+    fleet.scheduler.runFor(1_000);
+    assertThat(announced).isTrue();
+    assertNoChildIsThere();
+
+    for (int i = 0; i < PARENTS; i++) {
+      clients.cancel("p" + i, _ -> {});
+    }
+    fleet.scheduler.runFor(500);
+    fleet.dropped = (_, _) -> false;
+    fleet.scheduler.runFor(20_000);
+    fleet.dropped = (_, packet) -> packet.getRequest().getHome().hasChildrenOf();
+    assertNoChildIsThere();
+  }
+
+  private void assertNoChildIsThere() {
+    for (int i = 0; i < PARENTS; i++) {
+      var child = "child-p" + i;
+      assertThat(fleet.<Outcome<Status>>await(then -> clients.status(child, 0, then)))
+          .isInstanceOf(Outcome.Refused.class);
+    }
   }
 
   private void startParents() {

@@ -7,7 +7,6 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ class SlowSendersTest {
   }
 
   @Test
-  @KnownBug(number = 1320, failsWith = "Expected size: 200 but was: 1[89]")
   void soTheyDoIfItTakesOverTwo() {
     expectAllCalls(1_100);
   }

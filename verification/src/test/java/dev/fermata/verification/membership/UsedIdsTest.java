@@ -3,13 +3,17 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.workflow.Program;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,36 @@ class UsedIdsTest {
     assertThat(outcome).matches(UsedIdsTest::isForgotten);
   }
 
+  @Test
+  void nobodyIsToldThatThereWasNoSuchWorkflow() {
+    var lane = fleet.node("n1").lane(1);
+    var clients = lane.clientService();
+
+    assertThat(fleet.<Outcome<Status>>await(then -> clients.status("old0", 0, then)))
+        .matches(UsedIdsTest::isForgotten);
+    assertThat(fleet.<Outcome<Status>>await(then -> clients.cancel("old0", then)))
+        .matches(UsedIdsTest::isForgotten);
+    assertThat(fleet.<Outcome<Export>>await(then -> lane.inspector().export("old0", then)))
+        .matches(UsedIdsTest::isForgotten);
+  }
+
+  @Test
+  void theIdThatAChildWasGivenStartsNothingEither() {
+    var jar = Program.pack(List.of(Heirs.class));
+    fleet.<Outcome<Admin.Deployed>>await(then -> fleet.admin("n1").deploy(jar, Map.of(), then));
+    var clients = fleet.node("n1").lane(1).clientService();
+    var input = ByteString.copyFromUtf8("{}");
+    fleet.<Outcome<Status>>await(then -> clients.start("p", "bequeath", input, "", then));
+    Outcome<Status> parent = fleet.await(then -> clients.status("p", 5_000, then));
+    var result = ((Outcome.Done<Status>) parent).value().getEnding().getResult();
+    var child = result.toStringUtf8().replace("\"", "");
+    fleet.scheduler.runFor(20_000);
+
+    assertThat(
+            fleet.<Outcome<Status>>await(then -> clients.start(child, "inherit", input, "", then)))
+        .matches(UsedIdsTest::isForgotten);
+  }
+
   private void assertOnlyNewIdsCommit() {
     assertThat(putAll("old")).allMatch(UsedIdsTest::isForgotten);
     assertThat(putAll("new")).allMatch(UsedIdsTest::isCommitted);
@@ -83,7 +117,7 @@ class UsedIdsTest {
     return outcome instanceof Outcome.Done<Status>(var status) && status.getEnding().getCommitted();
   }
 
-  private static boolean isForgotten(Outcome<Status> outcome) {
-    return outcome instanceof Outcome.Refused<Status>(var why, _) && why == Outcome.Why.FORGOTTEN;
+  private static boolean isForgotten(Outcome<?> outcome) {
+    return outcome instanceof Outcome.Refused<?>(var why, _) && why == Outcome.Why.FORGOTTEN;
   }
 }

@@ -35,7 +35,7 @@ public final class Wiring {
 
   @Workflow
   public static String delegateToMany(Flow flow, Nothing nothing) {
-    for (int i = 0; i < 64; i++) {
+    for (int i = 0; i < 990; i++) {
       flow.startAfterCommit(flow.id() + "-" + i, "wire", nothing);
     }
     return delegate(flow, nothing);

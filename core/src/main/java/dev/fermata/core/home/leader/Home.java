@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.commit.Attempts;
 import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.home.state.AnnouncedChildren.Announcement;
 import dev.fermata.core.home.state.AnswerRecorder;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
@@ -16,6 +17,7 @@ import dev.fermata.core.home.state.Withholding;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.schema.AnnounceChildren;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
@@ -34,13 +36,11 @@ import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Piece;
-import dev.fermata.core.schema.PinChildren;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Sends;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.schema.Starter;
 import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.schema.WorkflowIds;
 import dev.fermata.core.tuple.Digests;
@@ -135,7 +135,13 @@ public final class Home {
         command.getForget().getAttemptsList().forEach(attempts::forget);
         yield NOTHING;
       }
-      case PIN -> pin(command.getPin());
+      case ANNOUNCE -> announce(command.getAnnounce());
+      case RETRACT -> {
+        for (var name : command.getRetract().getIdsList()) {
+          workflows.announced().remove(Announcement.named(name));
+        }
+        yield NOTHING;
+      }
       case UNPIN -> {
         command.getUnpin().getIdsList().forEach(workflows.pins()::remove);
         yield NOTHING;
@@ -252,6 +258,9 @@ public final class Home {
         workflow.isPurged() && input.getAnswersCount() > 0
             ? workflow.receiptAfterPurge(input.getAnswers(0))
             : Receipt.NO_SUCH_CALL;
+    if (receipt == Receipt.TOO_LATE && input.getPosted()) {
+      receipt = new AnswerRecorder(workflow).tooLateAfterTheEnd(input.getAnswers(0));
+    }
     return HomeResponse.newBuilder().setReceipt(receipt).build();
   }
 
@@ -263,6 +272,10 @@ public final class Home {
     var start = command.getStart();
     if (start.hasStarter()) {
       workflows.pins().add(start.getWorkflow(), start.getStarter());
+    }
+    if (start.getStarter().hasParent()) {
+      var parent = start.getStarter().getParent();
+      workflows.announced().remove(new Announcement(start.getWorkflow(), parent));
     }
     var existing = workflows.find(start.getWorkflow());
     if (existing != null) {
@@ -502,12 +515,11 @@ public final class Home {
     return NOTHING;
   }
 
-  private HomeResponse pin(PinChildren children) {
-    var parent = Starter.newBuilder().setParent(children.getParent()).build();
+  private HomeResponse announce(AnnounceChildren children) {
     var foreign = WorkflowIds.newBuilder();
     for (var id : children.getIdsList()) {
       if (workflows.isOwn(id)) {
-        workflows.pins().add(id, parent);
+        workflows.announced().add(new Announcement(id, children.getParent()));
       } else {
         foreign.addIds(id);
       }

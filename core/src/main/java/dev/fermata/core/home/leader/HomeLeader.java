@@ -61,6 +61,8 @@ public final class HomeLeader implements Home.Listener {
   private final MessageIntake messageIntake;
   private final CallDispatcher dispatcher;
   private final StartGuard startGuard;
+  private final Announcements announcements;
+  private final MissingWorkflows missing;
   private final AppendNotes appendNotes;
   private final ReopenedCalls reopenedCalls;
   private final List<LeaderTask> tasks;
@@ -132,9 +134,10 @@ public final class HomeLeader implements Home.Listener {
 
     answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, replyCheck);
     messageIntake = new MessageIntake(home.workflows, stampingLog, answerIntake, monitor);
-    startGuard =
-        new StartGuard(
-            home.workflows, new Starters(router, triggerRuns), triggerRuns, homeLog, loop);
+    var starters = new Starters(router, triggerRuns);
+    startGuard = new StartGuard(home.workflows, starters, triggerRuns, homeLog, loop);
+    announcements = new Announcements(home.workflows, starters, homeLog, loop);
+    missing = new MissingWorkflows(home.workflows, starters, loop);
     reopenedCalls = new ReopenedCalls(home.workflows, router, loop);
     appendNotes = new AppendNotes(home.workflows, triggerRuns);
     tasks =
@@ -147,6 +150,7 @@ public final class HomeLeader implements Home.Listener {
             dispatcher,
             new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
             startGuard,
+            announcements,
             appendNotes,
             new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
   }
@@ -165,6 +169,7 @@ public final class HomeLeader implements Home.Listener {
     home.workflows.expectNone();
     slices.close();
     answerIntake.close();
+    missing.close();
     reopenedCalls.close();
     coordinator.close();
     tasks.forEach(LeaderTask::close);
@@ -198,7 +203,8 @@ public final class HomeLeader implements Home.Listener {
         (request, reply) ->
             reopenedCalls.admit(
                 request.getHome().getAppend(), () -> appendNotes.serve(request, reply, next));
-    return (request, reply) -> startGuard.serve(request, reply, noting);
+    Server expecting = (request, reply) -> missing.serve(request, reply, noting);
+    return (request, reply) -> startGuard.serve(request, reply, expecting);
   }
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
@@ -215,7 +221,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case START -> start(request, reply);
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
-      case PIN -> homeLog.propose(command.setPin(request.getPin()).build(), reply);
+      case ANNOUNCE -> announcements.record(request.getAnnounce(), reply);
       case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
       case INPUT -> answerIntake.serve(request.getInput(), reply);
       case SEND -> messageIntake.serve(request.getSend(), reply);

@@ -13,14 +13,11 @@ import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
-import dev.fermata.core.schema.Starter;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +40,6 @@ final class StartGuard implements LeaderTask {
 
   private final WorkflowTable workflows;
   private final Starters starters;
-  private final ExpectedChildren expected;
   private final TriggerRuns triggers;
   private final HomeLog homeLog;
   private final Loop loop;
@@ -51,15 +47,7 @@ final class StartGuard implements LeaderTask {
   /** How many starts of each workflow have arrived, and are not answered yet. */
   private final Map<String, Integer> arriving = new HashMap<>();
 
-  /** The workflows of the page that is being reviewed, unless they were pinned anew since. */
-  private final Set<String> underReview = new HashSet<>();
-
   private boolean mayHavePins = true;
-  private boolean isPageOfBacklog;
-
-  /** Where the next tick goes on with a pass. */
-  private String cursor = "";
-
   private boolean closed;
 
   /** When the next pass over the pins may begin. Never, while one is under way. */
@@ -73,7 +61,6 @@ final class StartGuard implements LeaderTask {
       Loop loop) {
     this.workflows = workflows;
     this.starters = starters;
-    this.expected = new ExpectedChildren(workflows, starters, loop);
     this.triggers = triggers;
     this.homeLog = homeLog;
     this.loop = loop;
@@ -83,17 +70,18 @@ final class StartGuard implements LeaderTask {
   void serve(Request request, Consumer<Response> reply, Server next) {
     var home = request.getHome();
     var start = home.hasChild() ? home.getChild() : home.getStart();
-    if (home.hasPin()) {
-      home.getPin().getIdsList().forEach(underReview::remove);
-      next.serve(request, arrive(home.getPin().getIdsList(), reply));
-      return;
-    }
     if (!start.hasStarter()) {
-      expected.serve(request, reply, next);
+      next.serve(request, reply);
       return;
     }
     var id = start.getWorkflow();
-    var answer = arrive(List.of(id), reply);
+    arriving.merge(id, 1, Integer::sum);
+    Consumer<Response> answer =
+        response -> {
+          arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+          mayHavePins = true;
+          reply.accept(response);
+        };
     starters.ask(
         start.getStarter(),
         listed -> {
@@ -104,15 +92,6 @@ final class StartGuard implements LeaderTask {
             answer.accept(Response.newBuilder().setHome(Home.refusal(why)).build());
           }
         });
-  }
-
-  private Consumer<Response> arrive(List<String> ids, Consumer<Response> reply) {
-    ids.forEach(id -> arriving.merge(id, 1, Integer::sum));
-    return response -> {
-      ids.forEach(id -> arriving.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1));
-      mayHavePins = true;
-      reply.accept(response);
-    };
   }
 
   /** A cut must not have a run without the commit that listed it, so the start names a position. */
@@ -128,9 +107,9 @@ final class StartGuard implements LeaderTask {
   @Override
   public void tick() {
     if (mayHavePins && loop.millis() >= nextPassAt) {
-      mayHavePins = !cursor.isEmpty();
+      mayHavePins = false;
       nextPassAt = Long.MAX_VALUE;
-      review(workflows.pins().after(cursor, PAGE));
+      review(workflows.pins().after("", PAGE));
     }
   }
 
@@ -138,28 +117,18 @@ final class StartGuard implements LeaderTask {
   public void close() {
     closed = true;
     starters.close();
-    expected.close();
   }
 
   private void review(List<Pin> page) {
-    var sampled = page.isEmpty() ? null : page.get(loop.random().nextInt(page.size())).starter();
-    var asked = page.stream().filter(pin -> mayBeStruckOff(pin, sampled)).toList();
-    isPageOfBacklog =
-        page.stream().filter(pin -> !pin.starter().hasTrigger()).count() > asked.size();
+    var asked = page.stream().filter(this::mayBeStruckOff).toList();
     mayHavePins |= !page.isEmpty();
-    underReview.clear();
-    page.forEach(pin -> underReview.add(pin.workflow()));
-    // A split's sweep finds only the pins of workflows that have started.
-    var struckOff = new ArrayList<>(page);
-    struckOff.removeIf(pin -> workflows.isOwn(pin.workflow()));
+    var struckOff = new ArrayList<Pin>();
     int[] unanswered = {asked.size()};
     for (var pin : asked) {
       starters.ask(
           pin.starter(),
           listed -> {
-            if (listed.isPresent()
-                && !listed.get().open()
-                && !listed.get().ids().contains(pin.workflow())) {
+            if (listed.isPresent() && !listed.get().ids().contains(pin.workflow())) {
               struckOff.add(pin);
             }
             if (--unanswered[0] == 0) {
@@ -168,18 +137,14 @@ final class StartGuard implements LeaderTask {
           });
     }
     if (asked.isEmpty()) {
-      unpin(struckOff, page);
+      goOnAfter(page);
     }
   }
 
-  /**
-   * A trigger lists a run until it has ended, so there is no need to ask before that. A child that
-   * has not started is most likely in a backlog, so a page asks only one parent about those.
-   */
-  private boolean mayBeStruckOff(Pin pin, @Nullable Starter sampled) {
+  /** A trigger lists a run until it has ended, so there is no need to ask before that. */
+  private boolean mayBeStruckOff(Pin pin) {
     if (!pin.starter().hasTrigger()) {
-      return workflows.isOwn(pin.workflow())
-          && (pin.starter().equals(sampled) || workflows.find(pin.workflow()) != null);
+      return workflows.isOwn(pin.workflow());
     }
     var workflow = workflows.find(pin.workflow());
     return workflow != null && workflow.hasEnded();
@@ -189,7 +154,7 @@ final class StartGuard implements LeaderTask {
   private void keepThoseSetAside(List<Pin> struckOff, Runnable then) {
     var byTrigger =
         struckOff.stream()
-            .filter(pin -> pin.starter().hasTrigger() && workflows.isOwn(pin.workflow()))
+            .filter(pin -> pin.starter().hasTrigger())
             .collect(groupingBy(pin -> pin.starter().getTrigger(), TreeMap::new, toList()));
     int[] unanswered = {byTrigger.size()};
     byTrigger.forEach(
@@ -210,8 +175,7 @@ final class StartGuard implements LeaderTask {
   }
 
   private void unpin(List<Pin> struckOff, List<Pin> page) {
-    struckOff.removeIf(
-        pin -> arriving.containsKey(pin.workflow()) || !underReview.contains(pin.workflow()));
+    struckOff.removeIf(pin -> arriving.containsKey(pin.workflow()));
     if (struckOff.isEmpty()) {
       goOnAfter(page);
     } else {
@@ -222,10 +186,7 @@ final class StartGuard implements LeaderTask {
   }
 
   private void goOnAfter(List<Pin> page) {
-    cursor = page.size() == PAGE ? page.getLast().name() : "";
-    if (page.size() == PAGE && isPageOfBacklog) {
-      nextPassAt = loop.millis();
-    } else if (page.size() == PAGE) {
+    if (page.size() == PAGE) {
       review(workflows.pins().after(page.getLast().name(), PAGE));
     } else {
       nextPassAt = loop.millis() + loop.timings().workflow().triggerPollMillis;

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.Namespace;
@@ -499,6 +500,8 @@ final class WorkflowScheduler implements LeaderTask {
     wake.setReadAgain(assignment.readAgain).setFlow(workflow.flow());
     if (workflow.isNew()) {
       wake.setStart(workflow.start());
+    } else if (workflow.start().hasStarter() || workflow.start().getParty() != Party.CLIENTS) {
+      wake.setTenancy(Flows.tenancyOf(workflow.start()));
     }
     var conflict = workflow.conflict();
     workerPool.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));

@@ -1,7 +1,10 @@
 package dev.fermata.core.home.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Input;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Receipt;
 import java.util.function.Consumer;
 
@@ -15,7 +18,9 @@ public record AnswerRecorder(WorkflowState workflow) {
           workflow.isPurged()
               ? workflow.receiptAfterPurge(answer)
               : input.getOutranksFailure() ? recordPost(answer, time) : record(answer, time);
-      if (receipt == Receipt.TOO_LATE && input.getPosted() && !workflow.hasEnded()) {
+      if (receipt == Receipt.TOO_LATE && input.getPosted() && workflow.hasEnded()) {
+        receipt = tooLateAfterTheEnd(answer);
+      } else if (receipt == Receipt.TOO_LATE && input.getPosted()) {
         workflow.calls().withdraw(answer.getCall());
       } else if (receipt == Receipt.REPEATED && input.getKeepsReceipt()) {
         repeated.accept(answer);
@@ -27,6 +32,27 @@ public record AnswerRecorder(WorkflowState workflow) {
       }
     }
     return receipt;
+  }
+
+  /**
+   * A service that hears "too late" may undo its deed, so that key must never be sent again. But a
+   * consumer's attempt that has ended has handed its {@link DeedHistory} on, and can withdraw no
+   * more.
+   */
+  public Receipt tooLateAfterTheEnd(Answer post) {
+    var deeds = workflow.calls().deeds;
+    if (deeds == null || workflow.hasCommitted()) {
+      return Receipt.TOO_LATE;
+    }
+    var entry = workflow.isPurged() ? null : workflow.calls().find(post.getCall());
+    boolean mayBeSentAgain =
+        entry == null
+            ? deeds.maySendAnyAgain()
+            : entry.kind == Intent.Kind.KEYED
+                && entry.isDeed()
+                && entry.delivery != null
+                && deeds.maySendAgain(entry.delivery.idempotencyKey());
+    return mayBeSentAgain ? Receipt.MAY_BE_ASKED_AGAIN : Receipt.TOO_LATE;
   }
 
   /**
@@ -53,6 +79,15 @@ public record AnswerRecorder(WorkflowState workflow) {
   /** After the workflow's end, any answer but the recorded one is too late. */
   private Receipt record(Answer answer, long time) {
     var receipt = workflow.calls().record(answer, time);
+    // After the end, the next attempt may not see a withdrawal. Only a notice makes one all the
+    // same.
+    if (receipt == Receipt.TOO_LATE
+        && answer.getKind() == Answer.Kind.ACCEPTED
+        && (!workflow.hasEnded() || workflow.calls().hasNotice(answer.getCall()))) {
+      workflow
+          .calls()
+          .withdrawFromLaterAttempts(requireNonNull(workflow.calls().find(answer.getCall())));
+    }
     boolean late =
         receipt == Receipt.REPEATED && workflow.hasEnded() && !workflow.calls().isRecorded(answer);
     return late ? Receipt.TOO_LATE : receipt;

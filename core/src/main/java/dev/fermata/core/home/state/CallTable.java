@@ -374,7 +374,6 @@ public final class CallTable {
       if (accepted && !fromService && entry.delivery != null) {
         // The call was given up while its 202 was on the way.
         detach(entry.delivery.takeNotice(), time);
-        withdrawFromLaterAttempts(entry);
         changed(entry);
       }
       return fromService ? Receipt.REPEATED : Receipt.TOO_LATE;
@@ -488,7 +487,7 @@ public final class CallTable {
     }
   }
 
-  private void withdrawFromLaterAttempts(CallEntry entry) {
+  void withdrawFromLaterAttempts(CallEntry entry) {
     if (deeds != null && entry.isDeed() && entry.delivery != null) {
       deeds.withdraw(entry.delivery.idempotencyKey());
     }

@@ -137,6 +137,16 @@ public final class DeedHistory {
     }
   }
 
+  /** Whether a later attempt would send this key again unasked. */
+  boolean maySendAgain(String key) {
+    int index = indexOf(key);
+    return index < 0 || !sent.getKeys(index).getWithdrawn();
+  }
+
+  boolean maySendAnyAgain() {
+    return !sent.getKeysList().stream().allMatch(SentKeys.Key::getWithdrawn);
+  }
+
   /** Strikes off a deed that has surely done nothing, unless another call had the same key. */
   void didNothing(String key) {
     int index = indexOf(key);

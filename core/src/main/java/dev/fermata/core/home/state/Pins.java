@@ -11,8 +11,8 @@ import java.util.List;
  * The workflows whose parent or trigger may still repeat their start. Only its outcome shows that a
  * start is a repeat, so {@link Retention} keeps that for as long as the workflow is pinned.
  *
- * <p>A parent pins an id before it commits. Parents that choose the same id each have a pin.
- * Invariant: while a workflow has any, one of them is under its id alone.
+ * <p>Parents that choose the same id each have a pin. Invariant: while a workflow has any, one of
+ * them is under its id alone.
  */
 public final class Pins {
   /**
@@ -63,19 +63,6 @@ public final class Pins {
 
   boolean has(String workflow) {
     return store.get(Table.PINS.key(workflow)) != null;
-  }
-
-  /** The parents that have pinned this id. */
-  public List<Starter> parentsOf(String workflow) {
-    var parents = new ArrayList<Starter>();
-    if (has(workflow)) {
-      store.scan(
-          Table.PINS.key(workflow),
-          Table.PINS.key(workflow + '\1'),
-          (_, value) -> parents.add(Stored.parse(Starter.parser(), value)));
-    }
-    parents.removeIf(Starter::hasTrigger);
-    return parents;
   }
 
   /** The first pins whose names follow this one. */

@@ -68,13 +68,13 @@ public final class Retention {
     list(
         workflow,
         workflows.archive(workflow, retained.getOpen()),
-        UsedIds.isChosen(workflow.start()),
+        UsedIds.isKept(workflow.start()),
         time);
   }
 
-  private void list(WorkflowState workflow, long journalBytes, boolean idIsChosen, long time) {
+  private void list(WorkflowState workflow, long journalBytes, boolean idIsKept, long time) {
     makeRoom(time / 1000);
-    if (!idIsChosen) {
+    if (!idIsKept) {
       open.addGeneratedIds(workflow.id());
     }
     long outcomeBytes =
@@ -218,10 +218,10 @@ public final class Retention {
 
   private void purgeOutcomes(long number, boolean keepsIds, long time) {
     var batch = read(number);
-    Predicate<String> isChosen = id -> !batch.getGeneratedIdsList().contains(id);
+    Predicate<String> isKept = id -> !batch.getGeneratedIdsList().contains(id);
     Consumer<String> purged =
         id -> {
-          if (keepsIds && isChosen.test(id) && workflows.isOwn(id)) {
+          if (keepsIds && isKept.test(id) && workflows.isOwn(id)) {
             workflows.usedIds().add(id);
           }
         };
@@ -232,14 +232,14 @@ public final class Retention {
         workflows.deleteArchived(id, batch.getLocators(i));
         purged.accept(id);
       } else {
-        list(pinned, 0, isChosen.test(id), time);
+        list(pinned, 0, isKept.test(id), time);
       }
     }
     forEachUnarchived(
         batch,
         workflow -> {
           if (workflows.pins().has(workflow.id())) {
-            list(workflow, 0, isChosen.test(workflow.id()), time);
+            list(workflow, 0, isKept.test(workflow.id()), time);
           } else {
             workflows.delete(workflow);
             purged.accept(workflow.id());

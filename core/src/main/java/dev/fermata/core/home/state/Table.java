@@ -24,6 +24,7 @@ enum Table {
   BATCHES(0x5b),
   PINS(0x62),
   USED_IDS(0x63),
+  ANNOUNCED(0x67),
   BACKUP_FENCE(0x6e),
   RESTORE(0x6d);
 

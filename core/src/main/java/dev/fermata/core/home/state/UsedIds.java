@@ -8,7 +8,8 @@ import dev.fermata.core.schema.Start;
  * The ids whose outcomes have been purged. They are kept for good, since nothing else tells a late
  * repeat from a first request.
  *
- * <p>Invariant: an id that a user has chosen has a workflow or is here, from its first start on.
+ * <p>Invariant: an id has a workflow or is here, from its first start on, unless it is that of a
+ * transaction of the triggers' controller.
  */
 public final class UsedIds {
   private final Store store;
@@ -17,8 +18,13 @@ public final class UsedIds {
     this.store = store;
   }
 
-  /** Whether a user chose the id. The cluster's own need no record, since it never repeats them. */
-  static boolean isChosen(Start start) {
+  /** Users learn the ids of children and of triggers' runs, and may repeat those too. */
+  static boolean isKept(Start start) {
+    return start.hasStarter() || start.getParty() == Party.CLIENTS;
+  }
+
+  /** Whether a user chose the id. The cluster never repeats its own too late. */
+  private static boolean isChosen(Start start) {
     return start.getStarter().hasParent()
         ? !start.getSpareId().isEmpty()
         : start.getParty() == Party.CLIENTS;
@@ -37,7 +43,11 @@ public final class UsedIds {
   }
 
   public boolean forbid(Start start) {
-    return isChosen(start) && store.get(Table.USED_IDS.key(start.getWorkflow())) != null;
+    return isChosen(start) && has(start.getWorkflow());
+  }
+
+  public boolean has(String id) {
+    return store.get(Table.USED_IDS.key(id)) != null;
   }
 
   void add(String id) {

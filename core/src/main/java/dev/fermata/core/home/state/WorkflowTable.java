@@ -63,6 +63,7 @@ public final class WorkflowTable {
   private final UnindexedWorkflows unindexed;
   private final CallQueue callQueue;
   private final Pins pins;
+  private final AnnouncedChildren announced;
   private final UsedIds usedIds;
   private final Restores restores;
   private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
@@ -99,6 +100,7 @@ public final class WorkflowTable {
     this.unindexed = new UnindexedWorkflows(store);
     this.callQueue = new CallQueue(store, isOwn);
     this.pins = new Pins(store);
+    this.announced = new AnnouncedChildren(store);
     this.usedIds = new UsedIds(store);
     this.restores = new Restores(store);
   }
@@ -110,6 +112,10 @@ public final class WorkflowTable {
 
   public Pins pins() {
     return pins;
+  }
+
+  public AnnouncedChildren announced() {
+    return announced;
   }
 
   public UsedIds usedIds() {

@@ -36,7 +36,7 @@ final class HomeRules {
       }
       case START,
           CHILD,
-          PIN,
+          ANNOUNCE,
           CHILDREN_OF,
           LOOK_UP,
           RECLAIM,

@@ -64,7 +64,7 @@ class RetentionTest {
   }
 
   @Test
-  void onlyIdsThatUsersChoseAreKept() {
+  void allIdsAreKeptButThoseOfTheTriggersOwnTransactions() {
     var parent = Starter.newBuilder().setParent("p");
     for (var start :
         List.of(
@@ -78,7 +78,8 @@ class RetentionTest {
     List.of("by-chance", "by-parent").forEach(replica.home.workflows.pins()::remove);
     purge(new HomePolicy(HOUR, DAY, false), 4 * DAY.toMillis());
 
-    assertThat(keysWith("by-")).isOne();
+    assertThat(keysWith("by-trigger")).isZero();
+    assertThat(keysWith("by-chance")).isOne();
     assertThat(keysWith("by-parent")).isOne();
   }
 

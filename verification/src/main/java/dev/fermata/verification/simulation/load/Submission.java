@@ -133,9 +133,13 @@ final class Submission {
         outcome -> {
           if (outcome instanceof Outcome.Done) {
             clients.later("the purge of " + id, 3 * POLL_MILLIS, () -> awaitPurge(gone));
-          } else {
+          } else if (outcome instanceof Outcome.Refused<Status>(var why, _)
+              && why == Outcome.Why.FORGOTTEN) {
             world.reach(CoveragePoint.OUTCOME_PURGED);
             gone.run();
+          } else {
+            world.fail(
+                Check.HONEST_ANSWERS, "%s had ended, and then met %s".formatted(id, outcome));
           }
         });
   }
@@ -149,7 +153,7 @@ final class Submission {
           if (outcome instanceof Outcome.Done) {
             await();
           } else {
-            clients.later("the child " + id, 100, this::expect);
+            world.fail(Check.HONEST_ANSWERS, "the promised child %s met %s".formatted(id, outcome));
           }
         });
   }

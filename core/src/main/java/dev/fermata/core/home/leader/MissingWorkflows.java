@@ -1,5 +1,6 @@
 package dev.fermata.core.home.leader;
 
+import dev.fermata.core.home.state.AnnouncedChildren.Announcement;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.RoutingKeys;
@@ -13,44 +14,64 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Holds a client's request about a child whose parent has committed, until the child has started. A
- * parent pins its children's ids before it commits, so only a pinned id can be such a child's.
+ * Answers a client's request about a workflow that its home does not have. If that is a child whose
+ * parent has committed, the request waits until it has started. A parent announces its children's
+ * ids before it commits, so no other id can be such a child's.
  *
- * <p>Invariant: no client is told that there is no workflow which a commit has promised.
+ * <p>Invariant: no client is told that there is no such workflow, if a commit has promised it or
+ * its outcome was purged.
  */
-final class ExpectedChildren {
+final class MissingWorkflows {
   private final WorkflowTable workflows;
   private final Starters starters;
   private final Loop loop;
   private boolean closed;
 
-  ExpectedChildren(WorkflowTable workflows, Starters starters, Loop loop) {
+  MissingWorkflows(WorkflowTable workflows, Starters starters, Loop loop) {
     this.workflows = workflows;
     this.starters = starters;
     this.loop = loop;
   }
 
   void serve(Request request, Consumer<Response> reply, Server next) {
-    // Only clients' requests have a deadline.
-    if (!request.hasHome() || request.getTimeoutMillis() == 0) {
+    // Of a home's own requests, only those of clients have a deadline.
+    boolean isExtract = request.getInspect().hasExtract();
+    if (!isExtract && (!request.hasHome() || request.getTimeoutMillis() == 0)) {
       next.serve(request, reply);
       return;
     }
     next.serve(
         request,
         response -> {
-          if (closed || response.getHome().getRefusal() != Refusal.NO_SUCH_WORKFLOW) {
+          if (closed || !isMissing(request, response)) {
             reply.accept(response);
             return;
           }
           var id = Objects.requireNonNull(RoutingKeys.workflowOf(request));
-          var parents = workflows.pins().parentsOf(id);
-          if (parents.isEmpty()) {
-            reply.accept(response);
+          Consumer<Response> answer =
+              last ->
+                  reply.accept(
+                      !closed && isMissing(request, last) && workflows.usedIds().has(id)
+                          ? refusal(Refusal.ID_USED)
+                          : last);
+          var announcements = workflows.announced().of(id);
+          // A start that was applied just after the request has removed its announcement.
+          if (announcements.isEmpty() && workflows.find(id) == null) {
+            answer.accept(response);
           } else {
-            new Wait(id, request, reply, next).ask(parents);
+            new Wait(id, request, answer, next).ask(announcements);
           }
         });
+  }
+
+  private static boolean isMissing(Request request, Response response) {
+    return request.hasHome()
+        ? response.getHome().getRefusal() == Refusal.NO_SUCH_WORKFLOW
+        : !response.getInspect().getExtracted().hasStatus();
+  }
+
+  private static Response refusal(Refusal why) {
+    return Response.newBuilder().setHome(Home.refusal(why)).build();
   }
 
   void close() {
@@ -72,14 +93,18 @@ final class ExpectedChildren {
       this.request = request;
       this.reply = reply;
       this.next = next;
-      this.deadlineMillis = loop.millis() + request.getTimeoutMillis();
+      this.deadlineMillis =
+          loop.millis()
+              + (request.hasHome()
+                  ? request.getTimeoutMillis()
+                  : loop.timings().request().timeoutMillis);
     }
 
-    void ask(List<Starter> parents) {
-      possibleParents = parents.size();
-      for (var parent : parents) {
+    void ask(List<Announcement> announcements) {
+      possibleParents = announcements.size();
+      for (var announcement : announcements) {
         starters.ask(
-            parent,
+            Starter.newBuilder().setParent(announcement.parent()).build(),
             listed -> {
               if (listed.isPresent() && !listed.get().ids().contains(id)) {
                 possibleParents--;
@@ -95,7 +120,7 @@ final class ExpectedChildren {
         return;
       }
       if (loop.millis() > deadlineMillis) {
-        reply.accept(Response.newBuilder().setHome(Home.refusal(Refusal.OVERLOADED)).build());
+        reply.accept(refusal(Refusal.OVERLOADED));
       } else if (possibleParents == 0 || workflows.find(id) != null) {
         next.serve(request, reply);
       } else {

@@ -14,13 +14,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Pins the ids of a run's children at their homes, before the run commits. Whoever learns an id
- * from the commit's effects is then not told that there is no such workflow.
+ * Announces the ids of a run's children at their homes, before the run commits. Whoever learns an
+ * id from the commit's effects is then not told that there is no such workflow.
  */
-final class ChildPins {
-  /** Pinning more lets a family that multiplies crowd out other clients. */
-  static final int MAX_CHILDREN = 64;
-
+final class ChildAnnouncer {
   private final Router router;
   private final String parent;
   private final List<String> ids;
@@ -28,7 +25,7 @@ final class ChildPins {
   /** By the first id of each. */
   private final Map<String, PendingRequest> open = new LinkedHashMap<>();
 
-  ChildPins(Router router, String parent, List<Start> children) {
+  ChildAnnouncer(Router router, String parent, List<Start> children) {
     this.router = router;
     this.parent = parent;
     this.ids = idsOf(children);
@@ -38,11 +35,11 @@ final class ChildPins {
     return open.isEmpty() && ids.equals(idsOf(children));
   }
 
-  void pin(Runnable then) {
-    pin(ids, then);
+  void announce(Runnable then) {
+    announce(ids, then);
   }
 
-  private void pin(List<String> some, Runnable then) {
+  private void announce(List<String> some, Runnable then) {
     some.stream()
         .collect(groupingBy(router::homeOf, TreeMap::new, toList()))
         .values()
@@ -63,7 +60,7 @@ final class ChildPins {
 
   private void send(List<String> batch, Runnable then) {
     var request = HomeRequest.newBuilder();
-    request.getPinBuilder().setParent(parent).addAllIds(batch);
+    request.getAnnounceBuilder().setParent(parent).addAllIds(batch);
     open.put(
         batch.getFirst(),
         router.askHome(
@@ -71,7 +68,7 @@ final class ChildPins {
             request,
             response -> {
               open.remove(batch.getFirst());
-              pin(response.hasChildren() ? response.getChildren().getIdsList() : batch, then);
+              announce(response.hasChildren() ? response.getChildren().getIdsList() : batch, then);
             }));
   }
 
