@@ -113,7 +113,7 @@ A node sent every response, and then closed those clients that held most. Now it
 Only a client that has left a response unread for 20 s is then closed. `LateReadersIT` has ten readers of 6 MB each, with room for 16.
 
 A 429 for all was simpler, but clients that never read would have kept out every report. They can still do that to a single row, commit or status of over 16 KiB, by taking turns.
-The answer to a start or a cancel cannot be refused, so a crowd of large ones can still cut off a late reader.
+The answer to a start or a cancel cannot be refused, and so [becomes a 503](bugs/1491-large-answers-cut-off-late-readers.md).
 
 ## What failed
 

@@ -10,7 +10,7 @@
 
 The fix first let a late 202 change a status that was cached as final, so a reloaded home saved other bytes. `SavedBytesTest` caught that.
 
-**What is left.** A service may give no 202 before its attempt has ended, and post later. The next attempt may then be on its way. Pausing after every keyed timeout would close that, and end unattended retries.
+A post that comes after the attempt has ended is [bug 1490](1490-410-after-the-attempts-end.md).
 
 **Test.** `ConsumerDeedsTest.norIsOneWhoseServiceIsToldByA410`. The simulation does not compare 410s across attempts.
 

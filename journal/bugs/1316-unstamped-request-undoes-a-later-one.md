@@ -1,10 +1,20 @@
 # 1316. An operator's request with no stamp can undo a later one
 
-**It is open.** It was known issue 102, and [then an assumption](late-admin-requests.md). An outside review counted it as a bug again, since a fix is known.
+**It is fixed in part.** It was known issue 102, and [then an assumption](late-admin-requests.md). An outside review counted it as a bug again.
 
-**Cause.** A try that the network has held back has the same bytes as a new request. The node can date it only by its arrival.
+**Cause.** The node dated such a request by its arrival.
 
-**The only fix** is to refuse every change that has no stamp. That was built once and taken back: it breaks each `curl` line of the released manual,
-and the review's own scripts. We have not built it again. The commands, the console and the Java client always send a stamp.
+**Fix.** A connection that brings no whole request within 5 ms takes a stamp, which its first request gets. That covers `curl` behind a network or a TCP proxy that holds its bytes.
 
-**Test.** `OpenNodeIT.aTryWithoutAStampThatWasHeldBackIsRefused` is expected to fail.
+| What lost | Why |
+| --- | --- |
+| One stamp for the connections that open together | Two requests with one stamp are taken for one. |
+| Date a later request by its connection's last response | A script that keeps a connection, and uses a command in between, would get 412. |
+| Refuse every change that has no stamp | It is the whole cure. But it breaks each `curl` line of the released manual, and the review's own scripts. |
+
+**What is left.** A proxy may hold the request before it connects, or send it on a used connection. Take the requests A and B. In one history an operator sends A, B and A again, as the released manual allows. In the other the first A is held, the operator
+repeats it, sends B, and the first arrives last. The node sees the same connections and bytes at the same times, and must obey the third request in one history and refuse it in the other. So no fix keeps the manual's commands working.
+
+**Test.** `OpenNodeIT.aTryWithoutAStampThatWasHeldBackIsRefused`. `soIsOneThatAProxyHeldBeforeItConnected` is expected to fail.
+
+**Cost.** A timer for each new connection, and a reading of the counter for a slow one. A client that connects long before its first request gets 412 if another has changed the same thing meanwhile.

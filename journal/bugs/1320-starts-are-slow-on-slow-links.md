@@ -1,9 +1,11 @@
-# 1320. Starts are slow when a round trip takes over two seconds
+# 1320. Starts were slow when a round trip took over two seconds
 
-**It is open, and a regression.** A full run of the tests found it: 182 of 200 calls had left after a minute, where all had before.
+It was never released. **Found by** a full run of the tests: 182 of 200 calls had left after a minute, where all had before.
 
-**Likely cause.** Since bug 970 a start first asks the counter, and since 45d01ce2 it holds its place at the door meanwhile. The test passed between those two. It was not bisected.
+**Cause.** Since bug 970 a start first asks the counter. It did that only after its wait at the door, and kept its place in the window for up to two more round trips.
 
-**Why the fix stays.** Bug 970 ran replaced programs and passed revoked grants, which is worse.
+**Fix.** A start that has to wait at the door asks meanwhile. Any reading from after its arrival will do.
 
-**Test.** `SlowSendersTest.soTheyDoIfItTakesOverTwo` is expected to fail.
+**Test.** `SlowSendersTest.soTheyDoIfItTakesOverTwo`, with no mark.
+
+**Cost.** While only transactions wait at a door, their lane reads the counter in vain, once in each round trip.

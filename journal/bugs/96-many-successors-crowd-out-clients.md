@@ -60,8 +60,21 @@ Cold code still overruns its CPU time, and moves to sandboxes: 4 and 22 workflow
 **Fixed.** `LaneSchedulerTest` shows that a backlog of children holds back no client, `RunPermitTest.childrenAreStartedNoFasterThanTheLaneRunsThem` that it stays in the store,
 and `ReproductionsIT` runs `many_successors.py` on real nodes, with no mark. A program that starts successors for ever still fills the disk, as any that puts for ever does.
 
-## It is open again
+## It came back
 
-`ReproductionsIT` failed in two full runs of two: a put got no answer in 15 s, and one got 503. The script passed 5 of 5 short runs on two cores at e29861d1.
-Pinning children before their parent commits, the fix of bug 869, is one cause: its parent commit passed 2 of 2, and it failed 2 of 2. But the second full run already pinned no family this large.
-The counter's round trip for each commit with children, from bug 970, is the next suspect. The test may now fail for this, with its load and limits unchanged.
+`ReproductionsIT` failed in three full runs of three: a put got 503, or no answer in 15 s. The fixes of bugs 869 and 970 had made each parent wait for round trips before its commit, and so stay in memory for longer.
+
+**Wrong guesses.** That the pins of children cost too much: the script failed without them too. And that their review was the cause, since it loaded whole workflows: it failed 2 of 2 without that.
+
+**Cause.** Children were a tenant only in part. The nodes' metrics showed a shard's running children jump from 170 to 850 within seconds. Reading the code from there found four holes.
+
+- A child that waited for memory, and not for the lane, held back no sibling. So all starts that were on their way came in.
+- It then came back as a client's workflow, since only a start says what a workflow is. So the clients' tenant had a backlog, which holds back its starts.
+- A client's transaction waited for memory in one line with those children.
+- The scheduler served any tenant's resumes before any tenant's starts. Runs that each fill a time slice left none for a start or a read. With only this mended, the script still failed 2 of 2.
+
+**Fix.** Every wake says whose share its workflow uses. `ActiveRuns` has a line for each party, and a child there holds back its siblings. After commits and answers, tenants take turns.
+
+**Test.** `WaitingRunsTest`, `LaneSchedulerTest.soDoesOneWhoseRunsEachUseUpATimeSlice`, and `ReproductionsIT` with no mark. The simulation has no family that multiplies.
+
+**Cost.** On a full lane, children's and triggers' starts take turns with clients' resumes, where they came after them. A wake of such a workflow has a few more bytes.

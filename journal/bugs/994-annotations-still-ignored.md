@@ -16,7 +16,7 @@ A deploy refuses such a bundle, and the test kit packs its class so that it sees
 
 The first fix passed its test and failed on real nodes. The test had asked about a class of the class path, but a program's loader drops what no code reaches, such as an annotation's class.
 
-The rule is still written twice, since the client runs on Java 17 by reflection, and the nodes must read class files.
+The rule has since been [written once](1493-client-has-its-own-encoder.md).
 
 ## Test
 

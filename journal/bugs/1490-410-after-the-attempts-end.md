@@ -1,0 +1,16 @@
+# 1490. A post got 410, and the consumer's next attempt sent its key again
+
+**Found by** the model that fixed [1221](1221-next-attempt-resends-after-410.md), by reading.
+
+**How it showed.** A keyed deed timed out with no 202, and its attempt ended. The service's post got 410, on which it may undo the deed. The next attempt sent the same key, which the service may answer from its record.
+
+**Cause.** An attempt that has ended has handed its deeds on, so it can withdraw none.
+
+**Fix.** Such a post gets 409, which says to keep the result. A 410 is given only for a key that the next attempt will not send unasked.
+Pausing after every keyed timeout would have ended unattended retries. A 503 until the consumer is done would need the trigger's state for each post.
+
+**What is left.** A 202 from a lost sender may come after the end, and set off an `onCancel` notice that the next attempt does not see. No test shows that.
+
+**Test.** `ConsumerDeedsTest.aPostGetsNo410IfTheNextAttemptMaySendItsKeyAgain`. The simulation does not compare 410s across attempts.
+
+**Cost.** The last attempt's post gets 409 too. So does any late post once the journal is purged, unless all of the attempt's deeds were withdrawn.
