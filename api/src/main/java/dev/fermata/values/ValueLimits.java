@@ -6,8 +6,10 @@ import java.math.BigDecimal;
 public final class ValueLimits {
   /** Of objects and arrays within each other. */
   public static final int MAX_DEPTH = 100;
+
   /** Of one number. */
   public static final int MAX_DIGITS = 400;
+
   /** Of one number, either way. */
   public static final int MAX_EXPONENT = 9_999;
 

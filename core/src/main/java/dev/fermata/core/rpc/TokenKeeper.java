@@ -6,8 +6,10 @@ import dev.fermata.core.schema.BorrowToken;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Takes requests for OAuth access tokens to the node that fetches them for all: the first by id
@@ -20,6 +22,9 @@ public final class TokenKeeper {
 
     void lend(BorrowToken request, Consumer<ByteString> then);
   }
+
+  /** The first of them has been the keeper meanwhile. */
+  private static final int MAX_HOLDERS_ASKED = 8;
 
   private final Router router;
   private final Loop loop;
@@ -35,6 +40,11 @@ public final class TokenKeeper {
   public Lender connect(Lender ofThisLane) {
     own = ofThisLane;
     return (request, then) -> {
+      if (request.getOnlyIfHeld()) {
+        var others = nodesThatAreUp().filter(node -> !node.equals(router.self().getNode()));
+        askInTurn(others.limit(MAX_HOLDERS_ASKED).toList(), request, then);
+        return;
+      }
       long id = loop.random().nextLong();
       open.put(id, then);
       ask(id, request, loop.millis() + loop.timings().request().timeoutMillis);
@@ -43,22 +53,46 @@ public final class TokenKeeper {
 
   private void ask(long id, BorrowToken request, long deadlineMillis) {
     var self = router.self().getNode();
-    var keeper =
-        router.view().getNodesList().stream()
-            .filter(NodeInfo::getUp)
-            .map(NodeInfo::getId)
-            .sorted()
-            .filter(router.pinger()::takesWork)
-            .findFirst()
-            .orElse(self);
+    var keeper = nodesThatAreUp().findFirst().orElse(self);
     if (keeper.equals(self) || loop.millis() > deadlineMillis) {
       onAnswer(id, ByteString.EMPTY);
     } else if (open.containsKey(id)) {
-      var packet = Packet.newBuilder().setId(id).setLane(0).setReplyLane(router.lane());
-      router.send(keeper, packet.setBorrowToken(request).build());
+      send(keeper, id, request);
       loop.after(
           loop.timings().workflow().callResendMillis, () -> ask(id, request, deadlineMillis));
     }
+  }
+
+  private void askInTurn(List<String> nodes, BorrowToken request, Consumer<ByteString> then) {
+    if (nodes.isEmpty()) {
+      then.accept(ByteString.EMPTY);
+      return;
+    }
+    long id = loop.random().nextLong();
+    open.put(
+        id,
+        token -> {
+          if (token.isEmpty()) {
+            askInTurn(nodes.subList(1, nodes.size()), request, then);
+          } else {
+            then.accept(token);
+          }
+        });
+    send(nodes.getFirst(), id, request);
+    loop.after(loop.timings().workflow().callResendMillis, () -> onAnswer(id, ByteString.EMPTY));
+  }
+
+  private Stream<String> nodesThatAreUp() {
+    return router.view().getNodesList().stream()
+        .filter(NodeInfo::getUp)
+        .map(NodeInfo::getId)
+        .sorted()
+        .filter(router.pinger()::takesWork);
+  }
+
+  private void send(String node, long id, BorrowToken request) {
+    var packet = Packet.newBuilder().setId(id).setLane(0).setReplyLane(router.lane());
+    router.send(node, packet.setBorrowToken(request).build());
   }
 
   void onRequest(String node, Packet asked) {

@@ -63,7 +63,9 @@ final class AccessTokens {
   private String lastDropped = "";
   private boolean isBorrowed;
   private long fetchedAt;
-  private String lastLentAsOld = "";
+
+  /** The last borrowed token that was old, or that came before any borrowed one had worked. */
+  private String lastDoubtful = "";
 
   /** A server may bind a token to the address that has asked for it. */
   private boolean mayBorrow = true;
@@ -106,22 +108,34 @@ final class AccessTokens {
       askServer.run();
       return;
     }
+    // A keeper that has restarted would otherwise end the token that all others hold.
+    Runnable askHolders = () -> borrow(askedAt, keeper, true, askServer);
+    borrow(askedAt, keeper, false, expiresAt == 0 ? askHolders : askServer);
+  }
+
+  private synchronized void borrow(
+      long askedAt, Lender lender, boolean onlyIfHeld, Runnable otherwise) {
     var seal = new TokenSeal(client);
-    keeper.lend(
+    lender.lend(
         BorrowToken.newBuilder()
             .setClient(seal.name())
             .setRejected(seal.nameOf(lastDropped))
+            .setOnlyIfHeld(onlyIfHeld)
             .build(),
         bytes ->
             seal.open(bytes)
                 .ifPresentOrElse(
                     body -> onFetched(askedAt, new CallTransport.Responded(200, body), true),
-                    askServer));
+                    otherwise));
   }
 
-  /** Serves another node, as the keeper. */
+  /** Serves another node, as the keeper or as a holder. */
   synchronized void lend(
-      BorrowToken request, LaneLoop lane, CallTransport server, Consumer<ByteString> then) {
+      BorrowToken request,
+      LaneLoop lane,
+      Lender others,
+      CallTransport server,
+      Consumer<ByteString> then) {
     var seal = new TokenSeal(client);
     if (!seal.name().equals(request.getClient())) {
       then.accept(ByteString.EMPTY);
@@ -130,9 +144,18 @@ final class AccessTokens {
     if (token != null && seal.nameOf(token).equals(request.getRejected())) {
       drop();
     }
+    if (request.getOnlyIfHeld()) {
+      var held = borrowingHasWorked && clock.millis() < nextFetchAt ? token : null;
+      then.accept(held == null ? ByteString.EMPTY : seal.seal(responseWith(held)));
+      return;
+    }
+    Lender holders =
+        (asked, answer) ->
+            (asked.getOnlyIfHeld() ? others : Lender.NONE)
+                .lend(asked.toBuilder().setRejected(request.getRejected()).build(), answer);
     authorize(
         lane,
-        Lender.NONE,
+        holders,
         server,
         lent -> then.accept(seal.seal(responseWith(lent))),
         _ -> then.accept(ByteString.EMPTY));
@@ -184,7 +207,7 @@ final class AccessTokens {
       return;
     }
     dropIfCurrent(used);
-    if (needsNew && wasLentAsOld(used)) {
+    if (needsNew && isDoubtful(used)) {
       then.accept(new CallTransport.Broken("it got 401 for the token of another node", true));
       return;
     }
@@ -203,8 +226,8 @@ final class AccessTokens {
     }
   }
 
-  private synchronized boolean wasLentAsOld(String used) {
-    return used.equals(lastLentAsOld);
+  private synchronized boolean isDoubtful(String used) {
+    return used.equals(lastDoubtful);
   }
 
   private synchronized void dropIfCurrent(String used) {
@@ -238,6 +261,9 @@ final class AccessTokens {
       nextFetchAt = clock.millis() + PAUSE_AFTER_FAILURE_MILLIS;
     } else {
       isBorrowed = borrowed;
+      if (borrowed && !borrowingHasWorked) {
+        lastDoubtful = fresh;
+      }
     }
     serveWaiters(fresh != null ? fresh : usableToken());
   }
@@ -271,9 +297,9 @@ final class AccessTokens {
     token = text;
     fetchedAt = clock.millis();
     if (json.at(List.of(LENT_AS_OLD)) == Json.Literal.TRUE) {
-      lastLentAsOld = text;
-    } else if (text.equals(lastLentAsOld)) {
-      lastLentAsOld = ""; // The server has given the same token again.
+      lastDoubtful = text;
+    } else if (text.equals(lastDoubtful)) {
+      lastDoubtful = ""; // The server has given the same token again.
     }
     nextFetchAt = askedAt + lifeMillis / 2;
     expiresAt = askedAt + lifeMillis * 9 / 10;

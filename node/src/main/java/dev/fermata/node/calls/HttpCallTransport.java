@@ -136,17 +136,22 @@ public final class HttpCallTransport implements CallTransport {
     if (login == null || login.hasCertificate()) {
       then.accept(ByteString.EMPTY);
     } else {
-      logins.of(login, loop).lend(request, loop, serverOf(login), then);
+      logins
+          .of(login, loop)
+          .lend(
+              request,
+              loop,
+              keeperFor(request.getService(), request.getBaseUrl(), login),
+              serverOf(login),
+              then);
     }
   }
 
-  private Lender keeperFor(Post post, Login login) {
+  private Lender keeperFor(String service, String baseUrl, Login login) {
     return login.hasCertificate()
         ? Lender.NONE
         : (request, then) ->
-            keeper.lend(
-                request.toBuilder().setService(post.service()).setBaseUrl(post.baseUrl()).build(),
-                then);
+            keeper.lend(request.toBuilder().setService(service).setBaseUrl(baseUrl).build(), then);
   }
 
   private CallTransport serverOf(Login login) {
@@ -185,7 +190,7 @@ public final class HttpCallTransport implements CallTransport {
     }
     source.authorize(
         loop,
-        keeperFor(post, login),
+        keeperFor(post.service(), post.baseUrl(), login),
         serverOf(login),
         token -> {
           // The pool may have been closed as idle while the token was being fetched.

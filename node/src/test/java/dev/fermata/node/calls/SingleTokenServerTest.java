@@ -33,6 +33,7 @@ class SingleTokenServerTest {
   private final AtomicInteger issued = new AtomicInteger();
 
   @TempDir private Path folder;
+  private volatile boolean isBoundElsewhere;
   private String url = "";
   private ServiceCredentials credentials = ServiceCredentials.NONE;
 
@@ -86,6 +87,46 @@ class SingleTokenServerTest {
   }
 
   @Test
+  void aKeeperThatHasRestartedTakesOverTheTokenThatAnotherHolds() {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    assertThat(statusAt(other)).isEqualTo(200);
+
+    var restarted = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    other.shareTokens(
+        holder -> {
+          restarted.shareTokens(
+              _ ->
+                  (request, then) ->
+                      (request.getOnlyIfHeld() ? holder : Lender.NONE).lend(request, then));
+          return Lender.NONE;
+        });
+
+    assertThat(Stream.of(restarted, other).map(this::statusAt)).containsOnly(200);
+    assertThat(issued).hasValue(1);
+  }
+
+  /**
+   * To the borrower, a token that is bound to the keeper's address looks like one that has ended.
+   */
+  @Test
+  void noBorrowedTokenUsesUpTheRetryUntilOneHasWorked() {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    isBoundElsewhere = true;
+    assertThat(statusAt(other)).isEqualTo(401);
+    isBoundElsewhere = false;
+    assertThat(statusAt(other)).isEqualTo(200);
+    issued.incrementAndGet();
+    assertThat(Stream.of(other, keeper).map(this::statusAt)).containsOnly(401);
+
+    isBoundElsewhere = true;
+    assertThat(retryAt(other)).matches(it -> it instanceof Broken broken && broken.unsent());
+    isBoundElsewhere = false;
+    assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
+  }
+
+  @Test
   void aNodeWithAnotherClientFetchesItsOwn() throws IOException {
     var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
 
@@ -134,7 +175,7 @@ class SingleTokenServerTest {
       request.response().end("{\"access_token\": \"t" + issued.incrementAndGet() + "\"}");
     } else {
       boolean valid = ("Bearer t" + issued).equals(request.getHeader("authorization"));
-      request.response().setStatusCode(valid ? 200 : 401).end();
+      request.response().setStatusCode(valid && !isBoundElsewhere ? 200 : 401).end();
     }
   }
 

@@ -27,6 +27,24 @@ class TokenKeeperTest {
   }
 
   @Test
+  void theKeeperAsksEachOtherForATokenThatItHolds() {
+    var _ =
+        fleet
+            .node("n3")
+            .lane(0)
+            .router()
+            .tokenKeeper()
+            .connect((_, then) -> then.accept(ByteString.copyFromUtf8("n3")));
+    var others = fleet.node("n1").lane(1).router().tokenKeeper().connect(Lender.NONE);
+    var request = BorrowToken.newBuilder().setOnlyIfHeld(true).build();
+
+    assertThat(fleet.<ByteString>await(then -> others.lend(request, then)).toStringUtf8())
+        .isEqualTo("n3");
+    fleet.dropped = (_, packet) -> packet.hasLentToken();
+    assertThat(fleet.<ByteString>await(then -> others.lend(request, then)).size()).isZero();
+  }
+
+  @Test
   void aNodeThatGetsNoAnswerFetchesItsOwn() {
     fleet.dropped = (_, packet) -> packet.hasLentToken();
 
