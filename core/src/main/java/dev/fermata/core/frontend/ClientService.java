@@ -240,12 +240,18 @@ public final class ClientService {
    * Calls {@code next} once the home of this id has room for a start, or answers with a refusal.
    *
    * @param bytes what it is charged while it waits
+   * @param isWorkflow false for a transaction
    */
-  public void admit(String id, int bytes, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
+  public void admit(
+      String id,
+      int bytes,
+      boolean isWorkflow,
+      Consumer<Outcome<Status>> then,
+      Consumer<Admitted> next) {
     if (mayAskAbout(id, then)) {
       var start = new Admitted(id, then, next);
       start.window.enter(bytes, start);
-      if (!start.isLetIn) {
+      if (isWorkflow && !start.isLetIn) {
         // Otherwise it would spend up to two more round trips in its place in the window.
         start.viewRequest = withAllDeploys.begin();
       }
@@ -255,7 +261,8 @@ public final class ClientService {
   /** Starts a workflow, and answers once it is durable. */
   public void start(
       String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
-    admit(id, Door.bytesOf(input.size()), then, admitted -> admitted.start(type, input, trace));
+    admit(
+        id, Door.bytesOf(input.size()), true, then, admitted -> admitted.start(type, input, trace));
   }
 
   /** Starts a trigger's workflow. It takes a tuple, if one is named, before its program runs. */
@@ -272,6 +279,7 @@ public final class ClientService {
     admit(
         id,
         Door.bytesOf(input.size()),
+        true,
         then,
         admitted -> admitted.start(take == null ? start : start.setTake(take)));
   }
@@ -308,6 +316,7 @@ public final class ClientService {
     admit(
         id,
         Door.bytesOf(body.size()),
+        false,
         then,
         admitted ->
             admitted.transact(

@@ -71,6 +71,7 @@ final class BodyParser {
   /** The same for a start or a transaction. A small one is parsed only once it is admitted. */
   <T> void parseStart(
       Exchange exchange,
+      boolean isWorkflow,
       Function<ByteString, T> parser,
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
@@ -85,6 +86,7 @@ final class BodyParser {
                 .admit(
                     id,
                     bytes,
+                    isWorkflow,
                     answer,
                     admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
     if (isLarge(exchange)) {

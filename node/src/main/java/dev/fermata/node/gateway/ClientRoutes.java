@@ -79,6 +79,7 @@ final class ClientRoutes {
     var trace = Parameters.trace(exchange.header(TRACE));
     bodies.parseStart(
         exchange,
+        true,
         StartForm::of,
         withStatus(exchange, 202),
         (admitted, form) -> admitted.start(form.type(), form.input(), trace));
@@ -114,6 +115,7 @@ final class ClientRoutes {
   private void transact(Exchange exchange) {
     bodies.parseStart(
         exchange,
+        false,
         exchange.tenant()::checkTransaction,
         withStatus(exchange, 200),
         Tenant.Admitted::transact);

@@ -100,8 +100,14 @@ final class Tenant {
     backend.clients.admitLarge(namespace, bytes, request, refused);
   }
 
-  void admit(String id, int bytes, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
-    backend.clients.admit(namespace.stored(id), bytes, then, it -> next.accept(new Admitted(it)));
+  void admit(
+      String id,
+      int bytes,
+      boolean isWorkflow,
+      Consumer<Outcome<Status>> then,
+      Consumer<Admitted> next) {
+    backend.clients.admit(
+        namespace.stored(id), bytes, isWorkflow, then, it -> next.accept(new Admitted(it)));
   }
 
   void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {
