@@ -6,8 +6,12 @@
 
 **Cause.** The backup has no trace of it. A promotion does not have this gap, since a prepare waits for a cut.
 
-**Why it is open.** No cluster can know of it from the backup alone: the file is the same whether or not the prepare came later, and an ending must name its call, whose key comes from a secret that was drawn after the backup.
-A restore to an earlier cut could find it in the later log. But such a restore may be a drill beside the live cluster, whose prepares it must not end. The service would have to list its prepares, or to ask about old ones, which is a new request in the participants' contract. Even then only a release could follow,
-though the old cluster may have confirmed the same workflow elsewhere. That was not built.
+**No restored cluster can end it**, with the three requests that a participant takes.
+
+1. *From a backup, it cannot name it.* Take two runs with the same backup. In the first a new workflow then prepares, under a key from a secret that was drawn after the backup. In the second nothing happens. The restored cluster has the same input in both, and an ending must carry that key.
+2. *Even with its name, it cannot choose the ending.* A later part of an archive has the name, and so would a list from the service. Take two runs in which the old cluster is silent after the yes. In the first it was destroyed before it decided. In the second it is only cut off, has acknowledged the commit, and will confirm.
+   `restore` fences nobody, and sees the same in both. A confirm is wrong in the first, since there is no commit. A release gives the second two endings.
+
+So only whoever knows that the old cluster is gone, and what it told its clients, can end it. A command that lists such prepares for that person would need a fourth request in every participant.
 
 **Test.** `RestoredPreparesTest.aPrepareFromAfterThatPointIsEnded`, which is expected to fail. The simulation demands such endings only after a promotion.

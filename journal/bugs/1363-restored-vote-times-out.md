@@ -9,8 +9,8 @@
 **Fix.** The doubt is now each prepare's, and lasts until its service refuses it or an operator agrees to its release. Until then a timeout or a fault is no answer: the call is withheld, the workflow pauses as `restored`, and a resume sends the same key.
 The same mistake was in three more places: a pause or a rewind after the resume, a commit that leaves a prepare unused, and a prepare that is first made after the resume, under the key that the old cluster used.
 
-**What lost.** Pausing before the vote is sent again is not enough, since it can fail after the resume. The first version marked only the prepares that the backup has.
+**What lost.** Pausing before the vote is sent again is not enough, since it can fail after the resume. The first version marked only the prepares that the backup has. It also acknowledged a 500 that an operator gave by hand, and did not record it.
 
-**Tests.** `RestoredPreparesTest.aVoteThatGetsNoAnswerIsNotReleasedUnasked`, and in `RestoredDeedsTest` the six from `aPrepareThatMayBeConfirmedKeepsItsKeyUntilItsServiceSaysYesOrNo` on. The simulation missed it because the service of its succession always answers.
+**Tests.** `RestoredPreparesTest.aVoteThatGetsNoAnswerIsNotReleasedUnasked`, and in `RestoredDeedsTest` those from `aPrepareThatMayBeConfirmedKeepsItsKeyUntilItsServiceSaysYesOrNo` on. The simulation missed it because the service of its succession always answers.
 
 **Cost.** A restored workflow can pause more than once, as for the loser of a race between prepares. Its program sees no timeout of a prepare, and what is prepared stays locked during the pause. Three new fields in format 10.

@@ -13,6 +13,7 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TicketRequest;
@@ -210,6 +211,21 @@ class RestoredDeedsTest {
     bank.cluster.pass(ofSeconds(5));
 
     assertThat(operations()).containsExactly("authorize", "void");
+  }
+
+  @Test
+  void soIsOneThatAnOperatorFailsByHand() {
+    bank.respond(503);
+    bank.start("w", "hold", "o1", "");
+    bank.cluster.pass(ofSeconds(1));
+    var token = bank.cluster.arrivals.getFirst().post().replyToken();
+    restoreAfter(ofSeconds(1));
+    bank.cluster.<Receipt>done(
+        then ->
+            bank.cluster.lane().clientService().answerByHand(token, 500, ByteString.EMPTY, then));
+    bank.cluster.pass(ofSeconds(5));
+
+    assertThat(operations()).containsExactly("void");
   }
 
   @Test

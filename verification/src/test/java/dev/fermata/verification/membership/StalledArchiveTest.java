@@ -2,6 +2,8 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.rpc.Groups;
@@ -10,9 +12,12 @@ import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.Status;
 import dev.fermata.verification.known.KnownBug;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +136,52 @@ class StalledArchiveTest {
     assertThat(outside.keysOf("deed", "keyed"))
         .as("the deed of a shard that has a leader")
         .hasSize(1);
+  }
+
+  @Test
+  void aLongOutageOfTheStoreCostsNoShardItsLeader() {
+    old.store.setConditions(60_000, 1);
+    for (int i = 0; i < 60; i++) {
+      old.submit("e" + i, "errand", 0, _ -> {});
+      log("t" + i, 20_000, _ -> {});
+      old.fleet.scheduler.runFor(i < 40 ? 500 : 10_000);
+
+      // Only the leader of an id's home can say that it is unknown.
+      var unknown = "u" + i;
+      assertThat(old.fleet.<Outcome<Status>>await(then -> old.clients().status(unknown, 0, then)))
+          .asString()
+          .contains("NOT_FOUND");
+    }
+    old.store.setConditions(20, 0);
+    old.fleet.scheduler.runFor(65_000);
+
+    old.finish("e0", "later");
+    old.verify();
+  }
+
+  @Test
+  @KnownBug(number = 1460, failsWith = "the bytes that the nodes have charged")
+  void theLogThatAnOpenCutHoldsIsChargedToItsNode() {
+    old.fleet.dropped =
+        (_, packet) -> packet.hasReplication() && packet.getGroup() == Groups.ofShard(1);
+    old.fleet.scheduler.runFor(1_000);
+    var router = old.fleet.node("n1").lane(0).router();
+    var ids = IntStream.range(0, 100).mapToObj(i -> "t" + i).filter(id -> router.homeOf(id) == 0);
+    ids.limit(10).forEach(id -> old.<Status>done(then -> log(id, 20_000, then)));
+
+    long charged = 0;
+    for (var node : old.fleet.machines.keySet()) {
+      var memory = old.fleet.node(node).lane(0).scheduler().memory();
+      charged += Stream.of(MemoryBudget.Use.values()).mapToLong(memory::used).sum();
+    }
+    assertThat(charged).as("the bytes that the nodes have charged").isGreaterThan(10 * 20_000);
+  }
+
+  /** Puts about so many bytes into the log of this id's home, and leaves no tuple. */
+  private void log(String id, int bytes, Consumer<Outcome<Status>> then) {
+    var take = "{'take':[{'channel':'none','key':'%s','match':{'text':'%s'}}]}";
+    var body = take.replace('\'', '"').formatted(id, "x".repeat(bytes));
+    old.clients().transact(id, ByteString.copyFromUtf8(body), then);
   }
 
   private String problem() {

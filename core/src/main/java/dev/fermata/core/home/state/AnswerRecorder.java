@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Receipt;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Applies the answers of services to a workflow, and decides what each service is told. */
@@ -14,6 +15,12 @@ public record AnswerRecorder(WorkflowState workflow) {
   public Receipt record(Input input, long time, Consumer<Answer> repeated) {
     var receipt = Receipt.RECEIPT_UNSPECIFIED;
     for (var answer : input.getAnswersList()) {
+      if (input.getPosted()
+          && answer.getKind() == Answer.Kind.FAILED
+          && workflow.calls().isOpen(answer.getCall())) {
+        // Whatever its status, it is the word of the service or of an operator.
+        workflow.calls().participants.endDoubt(Set.of(answer.getCall()));
+      }
       receipt =
           workflow.isPurged()
               ? workflow.receiptAfterPurge(answer)

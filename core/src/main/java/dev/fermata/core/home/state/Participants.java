@@ -74,10 +74,10 @@ final class Participants {
     }
   }
 
-  /** An operator has agreed to the release of these. */
+  /** An operator or their service has agreed to the release of these. */
   void endDoubt(Set<ByteString> calls) {
     for (var entry : unended) {
-      if (calls.contains(entry.call)) {
+      if (entry.delivery().mayBeConfirmed() && calls.contains(entry.call)) {
         entry.delivery().setMayBeConfirmed(false);
         table.changed(entry);
       }

@@ -2,7 +2,6 @@ package dev.fermata.core.home.state;
 
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
-import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.service.IdempotencyKeys;
@@ -188,14 +187,13 @@ public final class Withholding {
 
   /**
    * Whether this answer must not end its call: a prepare that may be confirmed, and of which the
-   * answer says neither yes nor no. A failure that is posted after a 202 is a no.
+   * answer says neither yes nor no.
    */
   static boolean leavesInDoubt(@Nullable Delivery call, Answer answer) {
     return call != null
         && call.mayBeConfirmed()
         && (answer.getKind() == Answer.Kind.TIMED_OUT
             || (answer.getKind() == Answer.Kind.FAILED
-                && call.stage() != Stage.ACCEPTED
                 && !Prepares.rulesOutAConfirm(answer.getStatus())));
   }
 
