@@ -939,3 +939,13 @@ the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late
 `EvictionTest.peersDoWhatAStoreThatIsAwayCannot` and the end of `EvictionWalk` demanded that unproven replicas go on while their token store is away, if all are up.
 They cannot tell that from `LastMoveTest.theyAlsoWaitIfTheyAreCutOffFromTheStore`, where it loses a write ([bug 1255](bugs/1255-store-knows-no-members.md)).
 In both tests the store now answers one kind of request, for a group's last move, and only once a status has asked for that. Tokens, proxies and verdicts stay out of reach. **Weaker on progress.**
+
+## With the fixes of children, late posts and values
+
+| Test | The change |
+| --- | --- |
+| `ChildrenAfterTheAckTest` had been deleted | It is back, and also has 1,000 children |
+| `RetentionTest` demanded that a child's generated id is not kept | It demands that it is. The old demand was bug 1600 |
+| `StarterTest` compared an answer's text, with fields in the record's order | The fields are sorted, as a workflow writes them |
+| The simulation's `Services` accepted only 410 for a late post | It also accepts 409 for a trigger's run, which is the fix of bug 1490 |
+| The simulation's `Submission` asked again after a child's 404, and took any refusal for a purge | Both are failures now |

@@ -19,6 +19,7 @@ import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -408,9 +409,17 @@ final class ServiceCalls {
       offer(Section.ENDING_REFUSED, wakes);
     }
     offer(Section.HELD, wakes);
+    // One that took all tokens in its turn, and earned none, would hold the others to the probes'
+    // rate.
+    var wantTokens = EnumSet.noneOf(Section.class);
+    for (var section : turns) {
+      if (health.needsToken(isUrgent(section)) && dueIn(section) > 0) {
+        wantTokens.add(section);
+      }
+    }
     for (var section : List.copyOf(turns)) {
       int before = offers.size();
-      offer(section, wakes);
+      offer(section, wantTokens.remove(section) ? wantTokens.size() : 0, wakes);
       if (offers.size() > before) {
         turns.remove(section);
         turns.add(section);
@@ -419,11 +428,17 @@ final class ServiceCalls {
   }
 
   private void offer(Section section, Map<String, Wake.Builder> wakes) {
+    offer(section, 0, wakes);
+  }
+
+  /** Leaves equal parts of the retry budget to so many other sections. */
+  private void offer(Section section, int others, Map<String, Wake.Builder> wakes) {
     if (earliestDue[section.ordinal()] > homeLog.now() || count(section) <= offered(section)) {
       return;
     }
     boolean urgent = isUrgent(section);
-    long wanted = Math.min(roomIn(section), health.allowance(urgent, loop.millis()));
+    long allowed = health.allowance(urgent, loop.millis());
+    long wanted = Math.min(roomIn(section), Math.max(allowed / (1 + others), Math.min(allowed, 1)));
     wanted = Math.min(wanted, permits.left());
     if (wanted > 0 && health.needsToken(urgent)) {
       wanted -= offerMostRetried(section, wanted, wakes);
