@@ -309,7 +309,42 @@ The other four are now in `missed`, with the tests that fail for them: `Timestam
 and `RestoreFaultsTest` for `built-on-half-a-backup`. The simulation was not taught to meet them sooner.
 
 Over that commit and the next few dozen, 109 of 141 patches were run, and each was caught in the end. Three needed a better check first: [two of the walls](honest-checks.md#features-that-met-no-fault), and `reply-to-a-dropped-call`, which a newer rule had come to hide.
-Time ran out before these had a verdict: `backlog-starves-its-end`, `change-dated-by-one-clock`, `deed-before-its-cut`, `lease-never-runs-out`, `paused-consumer-forgets-endings`, `promotion-hides-its-loss`, `question-may-move`, `refused-attempt-does-not-wait`, `refused-tuples-are-forgotten`, `reserved-copy-stops-expiry`, `restored-pause-releases-votes`, `retry-keeps-the-failure`, `rewind-loses-reservation`, `split-before-last-writes`, `split-keeps-foreign-tickets`, `split-serves-old-map`, `take-trusts-its-ticket`, `ticket-expires-early`, `ticket-ignores-holds`, `tickets-never-add-up`, `timeout-claims-nothing`, `timers-by-wall-clock`, `timers-fire-early`, `trusted-old-disk`, `tuples-in-any-order`, `unanswered-deed-not-owed`, `unconfirmed-status`, `unfenced-append`, `unproven-votes-count`, `unused-prepare-confirmed`, `vote-outlasts-rewind`, `waiver-lasts`.
+The other 32 were run at `22403d90`, with up to 120 seeds each, and all fell:
+
+| Patch | Caught by | Seed |
+| --- | --- | --- |
+| `backlog-starves-its-end` | `FAIR_TURNS` | 2000000000000 |
+| `change-dated-by-one-clock` | `ONE_DEED` | 2000000000000 |
+| `deed-before-its-cut` | `ONE_DEED` | 1000000000003 |
+| `lease-never-runs-out` | `ONE_CLUSTER` | 1000000000003 |
+| `paused-consumer-forgets-endings` | `ONE_DEED` | 2000000000000 |
+| `promotion-hides-its-loss` | `EXACT_BACKUP` | 1000000000003 |
+| `question-may-move` | `QuestionOrderTest` | |
+| `refused-attempt-does-not-wait` | `FAIR_TURNS` | 2000000000000 |
+| `refused-tuples-are-forgotten` | `FAIR_TURNS` | 2000000000000 |
+| `reserved-copy-stops-expiry` | `RESERVATIONS` | 2000000000000 |
+| `restored-pause-releases-votes` | `ONE_ENDING` | 1000000000000 |
+| `retry-keeps-the-failure` | `FINISHES` | 3 |
+| `rewind-loses-reservation` | `TRUE_RESULT` | 4 |
+| `split-before-last-writes` | `NOTHING_LEFT` | 8 |
+| `split-keeps-foreign-tickets` | `NOTHING_LEFT` | 8 |
+| `split-serves-old-map` | `SERIAL_ORDER` | 19 |
+| `take-trusts-its-ticket` | `RESERVATIONS` | 4 |
+| `ticket-expires-early` | `RESERVATIONS` | 4 |
+| `ticket-ignores-holds` | `RESERVATIONS` | 5 |
+| `tickets-never-add-up` | `RESERVATIONS` | 8 |
+| `timeout-claims-nothing` | `SERIAL_ORDER` | 1 |
+| `timers-by-wall-clock` | `HONEST_ANSWERS` | 20 |
+| `timers-fire-early` | `RETRY_AFTER` | 3 |
+| `trusted-old-disk` | `HONEST_ANSWERS` | 2 |
+| `tuples-in-any-order` | `REPLIES` | 3 |
+| `unanswered-deed-not-owed` | `ONE_RUN` | 23 |
+| `unconfirmed-status` | `HONEST_ANSWERS` | 4 |
+| `unfenced-append` | `FETCHED_ONCE` | 9 |
+| `unproven-votes-count` | `ONE_LOG` | 2 |
+| `unused-prepare-confirmed` | `ONE_ENDING` | 8 |
+| `vote-outlasts-rewind` | `FINISHES` | 8 |
+| `waiver-lasts` | `ONE_RUN` | 78 |
 
 `PlantedBugsIT` plants those in `missed`, and a sample, in every build. With a sample of 20 it took 1,293 s beside the rest of the suite, where we had guessed 500. `ack-before-fsync` had fallen at seed 8, and then took 142.
 So the sample is now ten that fall within about five seeds.
