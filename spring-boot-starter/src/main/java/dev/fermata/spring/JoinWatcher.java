@@ -76,7 +76,7 @@ final class JoinWatcher implements BeanPostProcessor {
         if (declared.getPropagationBehavior() == TransactionDefinition.PROPAGATION_NESTED) {
           ((DefaultTransactionStatus) arguments[0]).createAndHoldSavepoint();
         }
-        yield null;
+        yield original.invokeSuper(manager, arguments);
       }
       default -> null; // A nested transaction has no connection of its own to open or close.
     };

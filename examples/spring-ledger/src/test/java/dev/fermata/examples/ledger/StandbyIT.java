@@ -92,6 +92,7 @@ class StandbyIT {
       var balanced =
           "accounts a where cents + (select coalesce(sum(cents), 0) from entries where account = a.name) = ?";
       assertThat(site.count(balanced, CENTS)).isEqualTo(ACCOUNTS);
+      assertThat(site.count("entries where sale = 'deposit'")).isPositive();
       assertThat(site.count("pg_prepared_xacts")).isZero();
     }
   }
