@@ -9,13 +9,11 @@ import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.GrantGate;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.program.LocalDeploys;
-import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -162,7 +160,8 @@ public final class ClientService {
     private void send(
         ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
       var asked = HomeRequest.newBuilder().setStart(start);
-      Consumer<HomeResponse> answered = response -> onStatus(request, id, response, started);
+      Consumer<HomeResponse> answered =
+          response -> statuses.onStatus(request, id, response, started);
       // A large start has a queue of its own, and a trigger's may wait for another shard.
       if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
         request.ask(asked, answered);
@@ -186,6 +185,7 @@ public final class ClientService {
   private final GrantGate grants;
   private final ViewRefresher withAllDeploys;
   private final ViewRefresher refresher;
+  private final StatusResponses statuses;
 
   public ClientService(
       Router router,
@@ -211,6 +211,7 @@ public final class ClientService {
     this.grants = grants;
     this.withAllDeploys = withAllDeploys;
     this.refresher = new ViewRefresher(router);
+    this.statuses = new StatusResponses(router, party);
   }
 
   /**
@@ -368,7 +369,7 @@ public final class ClientService {
         then,
         clientRequest -> {
           Consumer<HomeResponse> tell =
-              response -> onStatus(clientRequest, id, response, clientRequest::done);
+              response -> statuses.onStatus(clientRequest, id, response, clientRequest::done);
           if (waitMillis == 0) {
             clientRequest.ask(await(id, 0), tell);
             return;
@@ -406,7 +407,8 @@ public final class ClientService {
         timings.timeoutMillis,
         then,
         request ->
-            request.ask(asked.request, it -> onStatus(request, asked.id, it, request::done)));
+            request.ask(
+                asked.request, it -> statuses.onStatus(request, asked.id, it, request::done)));
   }
 
   /** Records a service's answer to a call. A status of 2xx makes it a value. */
@@ -539,7 +541,7 @@ public final class ClientService {
         HomeRequest.newBuilder().setLookUp(start),
         response -> {
           if (response.hasStatus() || response.getRefusal() == HomeResponse.Refusal.ID_USED) {
-            onStatus(clientRequest, start.getWorkflow(), response, repeated);
+            statuses.onStatus(clientRequest, start.getWorkflow(), response, repeated);
           } else {
             clientRequest.end(refusal);
           }
@@ -556,63 +558,8 @@ public final class ClientService {
     clientRequest.ask(
         await(id, timings.longTimeoutMillis),
         response ->
-            onStatus(clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
-  }
-
-  private void onStatus(
-      ClientRequest<Status> clientRequest,
-      String id,
-      HomeResponse response,
-      Consumer<Status> found) {
-    switch (response.getRefusal()) {
-      case NO_SUCH_WORKFLOW ->
-          clientRequest.refuse(Why.NOT_FOUND, "There is no workflow '" + id + "'.");
-      case ID_TAKEN ->
-          clientRequest.refuse(
-              Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
-      case ID_USED ->
-          clientRequest.refuse(
-              Why.FORGOTTEN,
-              "A request with the id '"
-                  + id
-                  + "' has committed or aborted, and its outcome is no longer kept."
-                  + " A new request needs a new id.");
-      case OVERLOADED ->
-          clientRequest.refuseForOverload(
-              response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());
-      case OVERTAKEN -> clientRequest.end(Stamps.overtaken());
-      case READ_ONLY -> clientRequest.deferForReadOnly();
-      case NOTHING_TO_RETRY ->
-          clientRequest.refuse(Why.CONFLICT, Intervention.NOTHING_TO_RETRY.formatted(id));
-      case NO_UNDELIVERED_CALL ->
-          clientRequest.refuse(
-              Why.NOT_FOUND,
-              "'"
-                  + id
-                  + "' has no such call. A resend, or a discard without --pending, needs one that has failed.");
-      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> {
-        if (response.getStartsChildren() && party == Party.CLIENTS && canChildrenStart()) {
-          awaitChildren(clientRequest, id, _ -> found.accept(response.getStatus()));
-        } else {
-          found.accept(response.getStatus());
-        }
-      }
-    }
-  }
-
-  /** If not, a request about a child still waits for it, and a list names the silent shards. */
-  private boolean canChildrenStart() {
-    return !router.view().getWriteMode().getReadOnly()
-        && Outages.shardGroups(router).findAny().isEmpty();
-  }
-
-  /** A client that hears of a commit may list its children at once, so they must be there. */
-  private void awaitChildren(
-      ClientRequest<Status> clientRequest, String id, Consumer<Status> found) {
-    clientRequest.releaseBody();
-    var poll = await(id, timings.adminRoundMillis);
-    poll.getAwaitBuilder().setUntilChildrenStart(true);
-    clientRequest.ask(poll, response -> onStatus(clientRequest, id, response, found));
+            statuses.onStatus(
+                clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
   }
 
   private Start.Builder startOf(String id, String type, ByteString input) {
@@ -629,7 +576,7 @@ public final class ClientService {
         .setWallMillis(loop.wallMillis());
   }
 
-  private static HomeRequest.Builder await(String id, long waitMillis) {
+  static HomeRequest.Builder await(String id, long waitMillis) {
     return HomeRequest.newBuilder()
         .setAwait(Await.newBuilder().setWorkflow(id).setWaitMillis(waitMillis));
   }

@@ -1,0 +1,69 @@
+package dev.fermata.core.frontend;
+
+import dev.fermata.core.control.Stamps;
+import dev.fermata.core.rpc.Outages;
+import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Status;
+import java.util.function.Consumer;
+
+/** Turns a home's response about a workflow into its status, or into the client's refusal. */
+record StatusResponses(Router router, Party party) {
+  void onStatus(
+      ClientRequest<Status> clientRequest,
+      String id,
+      HomeResponse response,
+      Consumer<Status> found) {
+    switch (response.getRefusal()) {
+      case NO_SUCH_WORKFLOW ->
+          clientRequest.refuse(Why.NOT_FOUND, "There is no workflow '" + id + "'.");
+      case ID_TAKEN ->
+          clientRequest.refuse(
+              Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
+      case ID_USED ->
+          clientRequest.refuse(
+              Why.FORGOTTEN,
+              "A request with the id '"
+                  + id
+                  + "' has committed or aborted, and its outcome is no longer kept."
+                  + " A new request needs a new id.");
+      case OVERLOADED ->
+          clientRequest.refuseForOverload(
+              response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());
+      case OVERTAKEN -> clientRequest.end(Stamps.overtaken());
+      case READ_ONLY -> clientRequest.deferForReadOnly();
+      case NOTHING_TO_RETRY ->
+          clientRequest.refuse(Why.CONFLICT, Intervention.NOTHING_TO_RETRY.formatted(id));
+      case NO_UNDELIVERED_CALL ->
+          clientRequest.refuse(
+              Why.NOT_FOUND,
+              "'"
+                  + id
+                  + "' has no such call. A resend, or a discard without --pending, needs one that has failed.");
+      case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> {
+        if (response.getStartsChildren() && party == Party.CLIENTS && canChildrenStart()) {
+          awaitChildren(clientRequest, id, _ -> found.accept(response.getStatus()));
+        } else {
+          found.accept(response.getStatus());
+        }
+      }
+    }
+  }
+
+  /** If not, a request about a child still waits for it, and a list names the silent shards. */
+  private boolean canChildrenStart() {
+    return !router.view().getWriteMode().getReadOnly()
+        && Outages.shardGroups(router).findAny().isEmpty();
+  }
+
+  /** A client that hears of a commit may list its children at once, so they must be there. */
+  private void awaitChildren(
+      ClientRequest<Status> clientRequest, String id, Consumer<Status> found) {
+    clientRequest.releaseBody();
+    var poll = ClientService.await(id, router.timings().request().adminRoundMillis);
+    poll.getAwaitBuilder().setUntilChildrenStart(true);
+    clientRequest.ask(poll, response -> onStatus(clientRequest, id, response, found));
+  }
+}
