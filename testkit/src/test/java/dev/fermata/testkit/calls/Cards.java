@@ -125,6 +125,13 @@ final class Cards {
   }
 
   @Workflow
+  public static void delegateDebitLater(Flow flow, Order order) {
+    flow.sleep(Duration.ofSeconds(30));
+    payBack(flow, order);
+    flow.startAfterCommit("debit", order);
+  }
+
+  @Workflow
   public static void debitAndPost(Flow flow, Order order) {
     flow.atCommit(HOLD, order);
     flow.atCommit(POST, new Charge(1));

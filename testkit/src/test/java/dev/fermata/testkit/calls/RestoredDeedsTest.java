@@ -187,9 +187,10 @@ class RestoredDeedsTest {
     assertThat(bank.keys().stream().distinct()).hasSize(2);
   }
 
-  @Test
-  void soDoesOneThatIsFirstMadeAfterTheResume() {
-    bank.start("w", "debitLater", "o1", "");
+  @ParameterizedTest
+  @ValueSource(strings = {"debitLater", "delegateDebitLater"})
+  void soDoesOneThatIsFirstMadeAfterTheResume(String type) {
+    bank.start("w", type, "o1", "");
     var old = bank;
     restoreAfter(ofSeconds(1));
     old.cluster.pass(ofMinutes(1));
@@ -198,8 +199,9 @@ class RestoredDeedsTest {
     bank.resume("w");
     bank.cluster.pass(ofMinutes(1));
 
-    assertThat(bank.keys()).containsOnly(old.keys().getFirst());
-    assertThat(pausedAsRestored()).containsExactly("w");
+    assertThat(old.keys()).containsAll(bank.keys());
+    assertThat(operations()).contains("authorize").doesNotContain("void", "capture");
+    assertThat(pausedAsRestored()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -64,6 +64,7 @@ final class ChildStarter implements LeaderTask {
       String parent,
       String type,
       boolean restored,
+      boolean sharesKeys,
       long bytes,
       Iterator<Start> unsent,
       Map<ByteString, PendingRequest> open) {}
@@ -170,7 +171,14 @@ final class ChildStarter implements LeaderTask {
     boolean restored = workflows.restores().marks(parent);
 
     var starts =
-        new Starts(parent.id(), type, restored, bytes, children.iterator(), new LinkedHashMap<>());
+        new Starts(
+            parent.id(),
+            type,
+            restored,
+            workflows.restores().sharesKeys(parent),
+            bytes,
+            children.iterator(),
+            new LinkedHashMap<>());
     bytesByType.merge(type, bytes, Long::sum);
     starting.put(parent.id(), starts);
     positions.nextBatched(afterTheEnding -> sendMore(starts, afterTheEnding));
@@ -198,6 +206,7 @@ final class ChildStarter implements LeaderTask {
     request
         .getChildBuilder()
         .setRestored(starts.restored)
+        .setHasRestoredKeys(starts.sharesKeys)
         .getStarterBuilder()
         .setParent(starts.parent);
     starts.open.put(

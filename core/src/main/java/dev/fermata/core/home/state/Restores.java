@@ -102,7 +102,7 @@ public final class Restores {
    */
   public void markPrepares(WorkflowState workflow) {
     long known = workflow.filing.firstKnownRestore;
-    if (known < latest && knowsClusters()) {
+    if (sharesKeys(workflow) && knowsClusters()) {
       workflow.calls().participants.doubt(markSince(known, workflow), marks(workflow));
     }
   }
@@ -117,6 +117,11 @@ public final class Restores {
   /** A new workflow is marked if its parent or its trigger is. */
   long knownTo(Start start) {
     return start.getRestored() || (start.hasRun() && marks(start.getRun())) ? 0 : latest;
+  }
+
+  /** Whether another cluster may have used its keys. No resume changes that. */
+  public boolean sharesKeys(WorkflowState workflow) {
+    return workflow.filing.firstKnownRestore < latest;
   }
 
   /** A restore by an earlier release has stored only its time. */

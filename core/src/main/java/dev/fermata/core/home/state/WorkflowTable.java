@@ -238,7 +238,8 @@ public final class WorkflowTable {
   public WorkflowState create(Start start, long time) {
     var workflow = WorkflowState.started(store, callQueue, start, time);
     workflow.filing.knownRestore = restores.knownTo(start);
-    workflow.filing.firstKnownRestore = workflow.filing.knownRestore;
+    workflow.filing.firstKnownRestore =
+        start.getHasRestoredKeys() ? 0 : workflow.filing.knownRestore;
     workflow.filing.usedAt = saves;
     expected.remove(workflow.id());
     inMemory.put(workflow.id(), workflow);
