@@ -920,7 +920,8 @@ The tests that replace those of the open bugs 862, 944, 947 and 1000 were not al
 
 | Was | Is | Why |
 | --- | --- | --- |
-| Two cases of `RestoredDeedsTest` demanded that a keyed deed and a vote are sent again unasked | That nothing is sent before the resume, and the same keys and results after it | The old demands were bugs 1317 and 1363 |
+| Two cases of `RestoredDeedsTest` demanded that a keyed deed and a vote are sent again unasked | That nothing is sent before the resume, and the same keys and results after it | Stricter, by a second reader. The old demands were bugs 1317 and 1363 |
+| The simulation's `Team` took any pause as `no-vote` for a failure | It accepts one once the store has had no new cut for a vote's whole timeout | **Looser.** A vote that waits for a cut counts against its timeout, as the manual says. Seeds -9000049 and -9000132 showed it |
 
 ### Marked as expected to fail, with no second reader
 

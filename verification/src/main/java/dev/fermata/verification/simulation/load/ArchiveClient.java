@@ -45,6 +45,7 @@ public final class ArchiveClient {
   private final NavigableMap<Long, Long> unwrittenAt = new TreeMap<>();
 
   private final List<Archive> copies = new ArrayList<>();
+  private boolean isStopped;
 
   public ArchiveClient(SimulatedCluster fleet, Clients clients, Services services) {
     this.world = fleet.world;
@@ -72,6 +73,7 @@ public final class ArchiveClient {
                         .start("memory:", it -> it.mergeFrom(settings), stamp, then),
                 _ -> awaitACut(() -> {})));
     watch();
+    timeTheWaitAfter(0, world.scheduler.millis());
   }
 
   public void useWithin(int millis) {
@@ -98,6 +100,7 @@ public final class ArchiveClient {
   public void verifyAndStop() {
     awaitACut(
         () -> {
+          isStopped = true;
           var archive = new Archive(fleet.objects());
           var latest = archive.latest();
           for (int shard = 0; shard < latest.getShardsCount(); shard++) {
@@ -189,6 +192,16 @@ public final class ArchiveClient {
     if (copies.size() < 2) {
       unwrittenAt.put(latestCut() + 1, world.micros());
       world.scheduler.after(POLL_MILLIS, this::watch);
+    }
+  }
+
+  private void timeTheWaitAfter(long cut, long sinceMillis) {
+    if (!isStopped) {
+      long now = world.scheduler.millis();
+      long latest = latestCut();
+      world.noteWaitForACut(now - sinceMillis);
+      world.scheduler.after(
+          POLL_MILLIS, () -> timeTheWaitAfter(latest, latest == cut ? sinceMillis : now));
     }
   }
 

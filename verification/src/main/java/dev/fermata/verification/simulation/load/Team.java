@@ -9,6 +9,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.simulation.programs.Tenants;
@@ -151,6 +152,7 @@ final class Team {
           case "forbidden" -> !isTrusted;
           case "restored" -> origin != Origin.FOUNDING;
           case "key-expired" -> world.clockJumpsMillis() > Duration.ofHours(23).toMillis();
+          case "no-vote" -> world.longestWaitForACutMillis() >= Prepares.VOTE_TIMEOUT.toMillis();
           default -> false;
         };
     if (!hasCause) {

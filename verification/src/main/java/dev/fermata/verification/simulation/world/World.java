@@ -28,6 +28,7 @@ public final class World {
   private History history = new History();
   private long digest;
   private long clockJumpsMillis;
+  private long longestWaitForACutMillis;
 
   /**
    * @param trace receives a line for every fault, request, command and event, if given. It changes
@@ -45,6 +46,15 @@ public final class World {
   /** A bound on how far apart any two readings of wall clocks are, beyond the time between them. */
   public long clockJumpsMillis() {
     return clockJumpsMillis;
+  }
+
+  public void noteWaitForACut(long millis) {
+    longestWaitForACutMillis = Math.max(longestWaitForACutMillis, millis);
+  }
+
+  /** It is 0 without an archive. */
+  public long longestWaitForACutMillis() {
+    return longestWaitForACutMillis;
   }
 
   public long micros() {
