@@ -10,6 +10,7 @@ import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +59,25 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
       return null;
     }
     var cameAt = Objects.requireNonNull(first.tuplesCameAt);
-    if (input != null && input.hasCameAt() && SerialOrder.isBefore(input.getCameAt(), cameAt)) {
+    if (input != null && cameBefore(input, cameAt)) {
       return null;
     }
     interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
     first.tuplesCameAt = null;
     return first;
+  }
+
+  /** An input whose position is not known has still come before those that were recorded later. */
+  private boolean cameBefore(Answer input, Position tuple) {
+    int place = calls.placeOf(input.getCall());
+    Predicate<Answer> showsIt =
+        it ->
+            it.hasCameAt()
+                && SerialOrder.isBefore(it.getCameAt(), tuple)
+                && calls.placeOf(it.getCall()) >= place;
+    return showsIt.test(input)
+        || interpreter.mailroom().undelivered().stream().anyMatch(showsIt)
+        || calls.deliverable().first(it -> it.answer != null && showsIt.test(it.answer)) != null;
   }
 
   /** When the tuples came that the branch would get. Null if it would stay blocked. */

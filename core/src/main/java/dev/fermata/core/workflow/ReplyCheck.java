@@ -180,8 +180,9 @@ final class ReplyCheck {
   private boolean mayReplace(Line earlier, Line line) {
     if (earlier.getAlternative() == 0) {
       // A copy that no wait has taken by the end goes to the last one that timed out.
-      return line.getPicksList().stream()
-          .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
+      return !(old.isReply(line) && transcript.wasBehind())
+          && line.getPicksList().stream()
+              .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
     }
     // What is taken before any output, or is left over at the end, answers no open question.
     return !old.losesAReplyTo(line)

@@ -164,6 +164,11 @@ final class Transcript {
     head.setHasRested(true);
   }
 
+  /** Whether the run that the last rewind has cut off could not have had a new reply either. */
+  boolean wasBehind() {
+    return head.getWasBehind();
+  }
+
   /** Whether the run that got furthest had returned or aborted. */
   boolean hadEnded() {
     return head.getHadEnded();
@@ -485,6 +490,9 @@ final class Transcript {
     }
     if (firstAfterUnsent == Long.MAX_VALUE && old.isEmpty() && order.isKept()) {
       order.standsAt(awaitsAReply ? interpreter.tree().branches() : List.of());
+    }
+    if (old.isEmpty() || !old.get(0).getTurnedFalse()) {
+      head.setWasBehind(!order.isKept());
     }
     if (old.isEmpty() && !holdsANewReply()) {
       head.clearHeldAt().setWasListening(interpreter.inputs().anyListens());

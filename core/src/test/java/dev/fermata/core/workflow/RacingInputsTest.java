@@ -86,6 +86,19 @@ class RacingInputsTest {
     assertThat(run.result()).isEqualTo("\"timer\"");
   }
 
+  @Test
+  void aTuplePassesNoMessageThatIsBehindATimerWithNoKnownPosition() {
+    space.with("a", 1, 1);
+    start("racesBesideASleep");
+    var fired = Answer.newBuilder().setCall(run.sent.getLast().getCall());
+    fired.getCameAtBuilder().setTerm(-1);
+    run.deliver(fired.setKind(Answer.Kind.TIMED_OUT).build());
+    sendYes();
+    space.with("b", 1, 1).putAt = at(3);
+
+    assertThat(run.result()).isEqualTo("\"message\"");
+  }
+
   private void start(String type) {
     run = new ExecutionHarness(PROGRAM, type, new Racers.Text(""), space);
     run.settle();

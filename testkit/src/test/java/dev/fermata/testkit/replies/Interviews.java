@@ -68,6 +68,9 @@ final class Interviews {
           }
         }
         case "unwatch" -> watcher.cancel();
+        case "poll" ->
+            flow.take(REPLIES.at(flow.id()), Duration.ofMinutes(20))
+                .ifPresent(it -> heard.add(words[1] + ": " + it.text()));
         case "clock" -> flow.now();
         default -> {}
       }

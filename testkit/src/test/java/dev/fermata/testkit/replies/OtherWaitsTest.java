@@ -52,6 +52,19 @@ class OtherWaitsTest {
     Outcomes.assertDoubtsAReply(run);
   }
 
+  @Test
+  void aSpareReplyUndoesNoTimeoutOfAnotherQuestion() {
+    mail.answer(it -> it);
+    start("ask confirm, poll confirm");
+    changeTo("ask insure, poll insure, sleep 60");
+    cluster.skip(ofMinutes(30));
+    cluster.put(Interviews.REPLIES.at(run.id()), YES);
+
+    Outcomes.assertDoubtsAReply(run);
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("insure: yes");
+  }
+
   private void start(String first) {
     steps = new Text(first);
     cluster.put(STEPS, steps);

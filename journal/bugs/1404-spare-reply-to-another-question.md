@@ -1,0 +1,13 @@
+# 1404: A reply that undid a timeout was not checked
+
+**Found by.** The simulation's dialogues, run [alone](../order-of-arrival.md#finding-rare-orders).
+
+**How it showed.** A rewind changed a question, and its wait timed out. The yes to the first question then undid that timeout, and counted for the second.
+
+**Cause.** Such a rewind cuts off the calls that had followed the timeout, so the check could not ask whether the run lacked a call. It asked nothing.
+
+**Fix.** The transcript keeps whether the run that was cut off had lacked one. If so, that reply is in doubt like any other.
+
+**Test.** `OtherWaitsTest.aSpareReplyUndoesNoTimeoutOfAnotherQuestion`.
+
+**Cost.** That pause, and one flag in the transcript's head.
