@@ -933,6 +933,7 @@ the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late
 | Was | Is | Why |
 | --- | --- | --- |
 | `OpenMigrationBugsTest` demanded that a message which is ahead of its wait goes to no question that a fix adds later | `MigratedRepliesTest` demands the same result as without a migration | The new code does that by itself (bug 1331) |
+| The test of bug 1001 changed the price after the deadline | Before it | No run can keep the reply in the first case |
 | `UnsentMemosTest` filtered a made-up response | It compares a real sandbox with a lane | The sandbox now chooses those memos (bug 1400) |
 
 ## A unanimous vote asks the token store

@@ -20,6 +20,7 @@ If the tuple says "yes, at that price", the second run must not have it. If it s
 Both have the same bytecode, requests, tuples and times, up to names. So any rule does the same to both: it gives the wrong answer, or it pauses the backorder.
 
 A rule that pauses is possible. To miss no reply it must count every tuple that is younger than a changed output, whether or not the match had to wait, and that includes each balance and each restocked item.
-It would also need a position for a workflow's first call, which has none today. It was not built.
+It would also need a position for a workflow's first call, which has none today. It has not been built.
+A second model found the argument sound, and that it does not excuse the bug: where two histories look the same, a pause is right.
 
 **Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.

@@ -11,6 +11,6 @@
 **A fix that failed.** A run that was about to leave the old lines was first tried with the earlier readings of the clock. It passed the tests, and was taken out for [1360](1360-clock-turned-back.md). With fresh readings the run loses a timely reply, and with the earlier ones it may act on a new tuple at a time before that existed. Nothing shows which reading serves which purpose, so the pause stays.
 
 **Why the pause is right there.** The new price came after `due`. A run that reads it must then get a time after `due`, or it is 1360 again. So it does not enter the loop, and cannot take the reply.
-It can commit "none" to a buyer who replied in time, or stop. Its waits have changed, so this is no harmless rewind. The argument does not cover a price that came before `due` and was noticed after it: tuples have no time of day, so that is paused too.
+It can commit "none" to a buyer who replied in time, or stop. Its waits have changed, so this is no harmless rewind. The argument does not cover a price that came before `due`, if that is noticed later, or if the restarted polls run past it. Those pauses are needless, and the test shows the second.
 
 **Test.** `OpenRewindBugsTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`. In the simulation, a dialogue with such a loop may pause.

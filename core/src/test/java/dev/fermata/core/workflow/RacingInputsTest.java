@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -97,6 +98,23 @@ class RacingInputsTest {
     space.with("b", 1, 1).putAt = at(3);
 
     assertThat(run.result()).isEqualTo("\"message\"");
+  }
+
+  /** Bug 1406. Like a {@code KnownBug}, which this module cannot use, it fails once fixed. */
+  @Test
+  void knownBugARewindKeepsATupleAheadOfAMessageThatWasOnItsWay() {
+    space.with("a", 1, 1);
+    start("racesBesideASleep");
+    space.with("b", 1, 1).putAt = at(3);
+    run.execution.readAgain();
+    runUpToTheCheck();
+    space.with("a", 1, 0).with("a", 2, 1);
+    assertThat(run.rewindIfStale()).isTrue();
+    sendYes();
+    var winner = run.result();
+
+    assertThatThrownBy(() -> assertThat(winner).isEqualTo("\"message\""))
+        .hasMessageContaining("tuple");
   }
 
   private void start(String type) {

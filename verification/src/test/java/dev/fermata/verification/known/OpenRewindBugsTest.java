@@ -48,8 +48,8 @@ class OpenRewindBugsTest {
   @KnownBug(number = 1001, failsWith = "why it is paused")
   void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
     var run = start("pollsUntilADeadline", "");
+    cluster.skip(ofMinutes(6));
     run.send(BUYER, "1", YES);
-    cluster.skip(ofMinutes(20));
     raiseThePrice();
     desk.next().answer(YES);
     cluster.skip(ofMinutes(20));
