@@ -1,6 +1,6 @@
 # 1405: A tuple passed a message that was behind an answer with no position
 
-**Found by.** The simulation's dialogues, run [alone](../order-of-arrival.md#finding-rare-orders).
+**Found by.** The simulation's dialogues, run [alone](../order-of-arrival.md#finding-rare-orders). A model that wrote none of the code also saw it on real nodes (1664).
 
 **How it showed.** After a fault, a later tuple won a race against a message.
 

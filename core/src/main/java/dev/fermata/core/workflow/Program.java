@@ -302,7 +302,7 @@ public final class Program {
   }
 
   boolean mayReport() {
-    return uses(Flow.class, "publish") || uses(Flow.class, "label");
+    return uses(Flow.class, "publish") || uses(Flow.class, "label") || uses(Flow.class, "labels");
   }
 
   boolean hasMailboxes() {

@@ -19,6 +19,7 @@ final class ShownReports {
   /** Stands for the event of the reply that the workflow waits for. */
   static final long NEXT_REPLY = -1;
 
+  private static final long AT_REST = -2;
   private static final String PROGRESS = "";
 
   private final Execution execution;
@@ -41,15 +42,16 @@ final class ShownReports {
   }
 
   void noteReply(long event) {
-    var present = present();
     if (isOld) {
-      names.addAll(present.keySet());
+      names.addAll(present().keySet());
     }
-    present.keySet().retainAll(names);
-    atReplies.put(event, present.values().stream().mapToLong(Long::longValue).sum());
+    atReplies.put(event, hashOfKnownNames());
   }
 
   void addTo(MigrationBaseline.Builder baseline) {
+    if (baseline.getReplayed() && !execution.hasFailed()) {
+      noteReply(AT_REST);
+    }
     baseline.putAllReportsAtReplies(atReplies).addAllReportNames(names);
     baseline.setLacksShownReport(baseline.getReplayed() && !hasShownThat);
   }
@@ -61,9 +63,19 @@ final class ShownReports {
             it -> old.getReportsAtRepliesOrDefault(it.getKey(), it.getValue()) != it.getValue());
   }
 
-  /** Whether the new program has never shown what the home shows now. */
+  /**
+   * Whether the new program, once it has run, has never shown the home's report, or replaces it.
+   */
   boolean lackThePresentOne() {
-    return !hasShownThat && !old.getLacksShownReport();
+    long atRest = hashOfKnownNames();
+    return (!hasShownThat && !old.getLacksShownReport())
+        || (!atHome.isEmpty() && old.getReportsAtRepliesOrDefault(AT_REST, atRest) != atRest);
+  }
+
+  private long hashOfKnownNames() {
+    var present = present();
+    present.keySet().retainAll(names);
+    return present.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private Map<String, Long> present() {

@@ -67,6 +67,17 @@ class LateMessagesTest {
   }
 
   @Test
+  void andOneThatMayHaveShownOtherLabels() {
+    var program = ExecutionHarness.load(Labeller.class);
+    var first = new ExecutionHarness(program, "offer", new Labeller.Text("9"), new FakeSpace());
+    var parked = first.history().toBuilder().setMayHaveOlderRewinds(true).addAnswers(yes());
+
+    var ending = new ExecutionHarness(program, parked.build(), new FakeSpace()).finish();
+
+    assertThat(ending.getDetail()).contains(Conflicts.OVER_A_REPLY);
+  }
+
+  @Test
   void theCheckOfAnUpgradeListsIt() {
     var first = atTheSecondWait();
     first.settle();

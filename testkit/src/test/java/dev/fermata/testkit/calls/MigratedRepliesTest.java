@@ -1,6 +1,7 @@
 package dev.fermata.testkit.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.schema.Status;
 import java.nio.file.Path;
@@ -173,6 +174,36 @@ class MigratedRepliesTest {
     versions.cluster.pass(Duration.ofSeconds(5));
 
     assertThat(versions.finish()).isEqualTo("yes");
+  }
+
+  @Test
+  void aReportThatTheFixShowsAndThenReplacesIsChanged() {
+    start("flow.publish(new Note(\"900\")); " + REPORTS_FIRST, By.MESSAGE);
+    migrateAndAnswer();
+    reply(By.MESSAGE);
+
+    assertThat(versions.cluster.status("w").getPaused().getReason()).isEqualTo("conflict");
+  }
+
+  /** Bug 1663. Like a {@code KnownBug}, which this module cannot use, it fails once fixed. */
+  @Test
+  void knownBugAnUntakenTupleOutlastsAFixOfAnEarlierReport() {
+    start(
+        """
+        flow.publish(new Note(PRICE));
+        flow.sleep(java.time.Duration.ofHours(1));
+        flow.publish(new Note("cooling off"));
+        hold(flow, "a while");
+        %s;
+        return PRICE;
+        """,
+        By.TUPLE);
+    reply(By.TUPLE);
+    versions.cluster.pass(Duration.ofHours(1));
+    migrateAndAnswer();
+    var price = versions.cluster.result("w");
+
+    assertThatThrownBy(() -> assertThat(price).isEqualTo("900")).hasMessageContaining("5000");
   }
 
   @Test
