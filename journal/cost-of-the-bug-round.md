@@ -31,3 +31,17 @@ The same command, for 16faa6fc against df653e6b. The host made the CPUs wait for
 | Answer-to-ack p99, ms | 54; 13; 17 | 13; 16; 16 |
 
 The packets and the slower start fit the round trip that each start now makes to the counter. No fix was timed alone.
+
+## The third pass
+
+The same command, for 31fe37a6 against 3ac2aa52, which has the order of inputs, the shared encoder and the turns of children. The host made the CPUs wait for under a second in each run.
+
+| Each of three runs | 31fe37a6 | 3ac2aa52 |
+| --- | --- | --- |
+| CPU a purchase, ms | 3.83; 3.79; 3.54 | 3.91; 3.78; 4.02 |
+| Allocated a purchase, KB | 498; 500; 502 | 501; 500; 497 |
+| Packets a purchase | 30.1; 30.4; 30.9 | 30.0; 30.4; 29.3 |
+| Submit to first call p50, ms | 6.2; 6.2; 5.6 | 6.6; 6.3; 7.5 |
+| Answer-to-ack p99, ms | 58; 16; 12 | 21; 14; 18 |
+
+The median CPU is 3% higher, and the ranges overlap. No fix was timed alone.
