@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -126,6 +127,7 @@ public final class AuditLog {
     var lines = new StringBuilder();
     records.forEach(record -> lines.append(record).append('\n'));
     try {
+      cutOffTornLine();
       rotateIfFull();
       try (var channel = FileChannel.open(file, CREATE, APPEND)) {
         if (channel.size() == 0) {
@@ -146,6 +148,25 @@ public final class AuditLog {
       failing = true;
     }
     entries.forEach(entry -> entry.synced.complete(!failing));
+  }
+
+  /** A full disk or a crash can leave a part of a record, which nobody was told is written. */
+  private void cutOffTornLine() throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return;
+    }
+    try (var reader = FileChannel.open(file)) {
+      var last = ByteBuffer.allocate(1);
+      long end = reader.size();
+      while (end > 0 && reader.read(last.clear(), end - 1) == 1 && last.get(0) != '\n') {
+        end--;
+      }
+      if (end < reader.size()) {
+        try (var writer = FileChannel.open(file, APPEND)) {
+          writer.truncate(end);
+        }
+      }
+    }
   }
 
   private void syncFolder() throws IOException {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditLogTest {
   @TempDir private Path dir;
@@ -23,6 +25,18 @@ class AuditLogTest {
     var lines = Files.readAllLines(dir.resolve("a"));
     assertThat(lines).hasSize(3);
     assertThat(lines.getLast()).contains("\"event\":\"dropped\",\"records\":3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aLineThatAFullDiskOrACrashHasTornIsCutOff(int wholeLines) throws IOException {
+    var file = Files.writeString(dir.resolve("a"), "{}\n".repeat(wholeLines) + "{\"torn");
+    var log = new AuditLog(file, 2, 1 << 20);
+    var next = AuditLog.newRecord("next");
+    log.add(next);
+    log.flush();
+
+    assertThat(file).content().isEqualTo("{}\n".repeat(wholeLines) + next + "\n");
   }
 
   @Test
