@@ -18,9 +18,14 @@ import dev.fermata.triggers.RunWatcher.RunStatus;
 record RunEndings(Round round, int attempts) {
   void collect() {
     for (var run : round.state.runs.stream().filter(Run::isOpen).toList()) {
-      if (round.statusOf(run).hasEnded()) {
+      var status = round.statusOf(run);
+      if (status.hasEnded()) {
         round.state.runs.remove(run);
-        end(run, round.statusOf(run), true);
+        end(run, status, true);
+      } else if (!run.hasTuple() && status instanceof RunWatcher.Missing it && it.wasPurged()) {
+        // A schedule's time has run so long ago that nobody knows how it ended.
+        round.state.runs.remove(run);
+        round.state.skipped++;
       }
     }
     var endedAside =

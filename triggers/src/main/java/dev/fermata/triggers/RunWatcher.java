@@ -41,9 +41,10 @@ final class RunWatcher {
   record Running(String heldUpBy) implements RunStatus {}
 
   /**
-   * Its home has no such workflow. It may yet be started by a controller that has been replaced.
+   * Its home has no such workflow. Unless it was purged, it may yet be started by a controller that
+   * has been replaced.
    */
-  record Missing() implements RunStatus {}
+  record Missing(boolean wasPurged) implements RunStatus {}
 
   /** It never started, and now never can. */
   record Abandoned() implements RunStatus {}
@@ -129,7 +130,7 @@ final class RunWatcher {
         }
         case Outcome.Refused<Status>(var why, _)
             when why == Outcome.Why.NOT_FOUND || why == Outcome.Why.FORGOTTEN ->
-            see(id, new Missing());
+            see(id, new Missing(why == Outcome.Why.FORGOTTEN));
         case Outcome.Refused<Status>(var why, var detail) when why == Outcome.Why.INVALID ->
             see(
                 id,

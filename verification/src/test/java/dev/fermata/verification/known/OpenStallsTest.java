@@ -45,6 +45,7 @@ class OpenStallsTest {
   @Test
   void butThoseThatItWantsLaterAreKept() {
     cluster.put(Stalls.SEATS, new Amount(0));
+    cluster.stub(Stalls.APPROVE, Amount.class).answer(_ -> new Amount(1));
     var run = start("holdsSeatsLater");
     want(0);
     cluster.skip(Duration.ofHours(25));

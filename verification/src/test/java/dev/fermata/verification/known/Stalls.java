@@ -49,11 +49,11 @@ final class Stalls {
     flow.sleep(Duration.ofDays(1));
   }
 
-  /** Once no seat is wanted, it does for a day just what {@link #holdsSeats} does. */
+  /** Only an answer that comes a day after its rewind says whether it wants the seat again. */
   @Workflow
   static String holdsSeatsLater(Flow flow, Amount unused) {
     holdsSeats(flow, unused);
-    return reservesOne(flow, unused);
+    return flow.call(APPROVE, unused).value() > 0 ? reservesOne(flow, unused) : "unwanted";
   }
 
   @Workflow

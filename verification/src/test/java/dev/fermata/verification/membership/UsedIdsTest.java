@@ -10,8 +10,10 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -98,6 +100,32 @@ class UsedIdsTest {
     assertThat(
             fleet.<Outcome<Status>>await(then -> clients.start(child, "inherit", input, "", then)))
         .matches(UsedIdsTest::isForgotten);
+  }
+
+  @Test
+  void aSchedulesTimeRunsOnceWhoeverStartsItFirst() {
+    var jar = Program.pack(List.of(Heirs.class));
+    fleet.<Outcome<Admin.Deployed>>await(then -> fleet.admin("n1").deploy(jar, Map.of(), then));
+    var triggers = fleet.node("n1").lane(0).triggers();
+    var now = Instant.ofEpochSecond(fleet.node("n1").loops().getFirst().wallMillis() / 1_000);
+    var early = "s@" + now.plusSeconds(30);
+    assertThat(inherit(early)).isInstanceOf(Outcome.Done.class);
+    var spec = "{\"kind\": \"schedule\", \"type\": \"inherit\", \"cron\": \"* * * * * *\"}";
+    fleet.<Outcome<Json>>await(
+        then -> triggers.define("s", Json.parse(ByteString.copyFromUtf8(spec)), then));
+    fleet.scheduler.runFor(20_000);
+
+    for (int second = 0; second < 40; second++) {
+      assertThat(inherit(early)).matches(UsedIdsTest::isForgotten);
+      fleet.scheduler.runFor(1_000);
+    }
+    assertThat(inherit("s@" + now.plusSeconds(35))).matches(UsedIdsTest::isForgotten);
+  }
+
+  private Outcome<Status> inherit(String id) {
+    var clients = fleet.node("n1").lane(1).clientService();
+    return fleet.await(
+        then -> clients.start(id, "inherit", ByteString.copyFromUtf8("{}"), "", then));
   }
 
   private void assertOnlyNewIdsCommit() {

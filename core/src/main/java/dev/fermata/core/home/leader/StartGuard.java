@@ -147,7 +147,7 @@ final class StartGuard implements LeaderTask {
       return workflows.isOwn(pin.workflow());
     }
     var workflow = workflows.find(pin.workflow());
-    return workflow != null && workflow.hasEnded();
+    return workflow == null ? workflows.usedIds().has(pin.workflow()) : workflow.hasEnded();
   }
 
   /** A run never returns to its trigger's list, so it cannot slip between the two reads. */

@@ -23,11 +23,15 @@ public final class UsedIds {
     return start.hasStarter() || start.getParty() == Party.CLIENTS;
   }
 
-  /** Whether a user chose the id. The cluster never repeats its own too late. */
+  /**
+   * Whether a user may have chosen the id, as anyone can foresee a schedule's. The cluster never
+   * repeats its random ones too late.
+   */
   private static boolean isChosen(Start start) {
     return start.getStarter().hasParent()
         ? !start.getSpareId().isEmpty()
-        : start.getParty() == Party.CLIENTS;
+        : start.getParty() == Party.CLIENTS
+            || (start.getStarter().hasTrigger() && !start.hasTake());
   }
 
   public static byte[] first() {
