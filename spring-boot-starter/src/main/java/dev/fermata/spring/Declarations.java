@@ -10,16 +10,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.annotation.BeanFactoryAnnotationUtils;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.core.annotation.MergedAnnotations.SearchStrategy;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionManager;
 import org.springframework.transaction.annotation.AnnotationTransactionAttributeSource;
+import org.springframework.transaction.annotation.TransactionManagementConfigurer;
+import org.springframework.transaction.interceptor.DefaultTransactionAttribute;
 import org.springframework.transaction.interceptor.NoRollbackRuleAttribute;
 import org.springframework.transaction.interceptor.RuleBasedTransactionAttribute;
 import org.springframework.transaction.interceptor.TransactionAttribute;
@@ -50,10 +55,13 @@ final class Declarations {
   private static final List<String> TIDYING_PACKAGES =
       List.of("org.springframework.jdbc.datasource", "org.mybatis.spring");
 
+  /** The transaction that is begun for a participant, and the manager that begins it. */
+  record Wanted(DataSourceTransactionManager manager, TransactionAttribute definition) {}
+
   private Declarations() {}
 
   /** The transaction that a participant's method asks for. Throws if it cannot have it. */
-  static TransactionDefinition of(Handler handler, DataSource source, ListableBeanFactory beans) {
+  static Wanted of(Handler handler, DataSource source, ListableBeanFactory beans) {
     var where = handler.type().getSimpleName() + "." + handler.method().getName();
     for (var unfit : UNFIT_ANNOTATIONS) {
       Operations.require(
@@ -64,12 +72,10 @@ final class Declarations {
           "is a participant, which runs just once in its transaction and on its thread. Remove @"
               + ClassUtils.getShortName(unfit));
     }
-    var declared =
+    var annotated =
         new AnnotationTransactionAttributeSource(false)
             .getTransactionAttribute(handler.method(), handler.type());
-    if (declared == null) {
-      return TransactionDefinition.withDefaults();
-    }
+    var declared = annotated == null ? new DefaultTransactionAttribute() : annotated;
     Operations.require(
         JOINING.contains(declared.getPropagationBehavior()),
         where,
@@ -80,11 +86,22 @@ final class Declarations {
                 .noneMatch(NoRollbackRuleAttribute.class::isInstance),
         where,
         "is a participant, so every exception rolls it back. Remove noRollbackFor");
+    var manager = chosenManager(declared, handler.type(), beans);
+    if (manager == null || (annotated == null && !manages(manager, source))) {
+      manager = soleManager(source, beans, where);
+    }
     Operations.require(
-        isManagerOf(source, declared, beans),
+        manages(manager, source),
         where,
         "is a participant, so its @Transactional needs a JDBC transaction manager of the primary DataSource");
-    return declared;
+
+    var own = new DefaultTransactionAttribute(declared);
+    own.setLabels(declared.getLabels());
+    own.setQualifier(declared.getQualifier());
+    own.setName(ClassUtils.getQualifiedMethodName(handler.method(), handler.type()));
+    // What the method declares is how it joins this one.
+    own.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+    return new Wanted(checked(manager), own);
   }
 
   /** The outcome comes later, perhaps to another process, where no such hook could hear of it. */
@@ -111,28 +128,46 @@ final class Declarations {
     return refusal;
   }
 
-  private static boolean isManagerOf(
-      DataSource source, TransactionAttribute declared, ListableBeanFactory beans) {
+  /** The manager that Spring would choose for this annotation, if any. */
+  private static @Nullable TransactionManager chosenManager(
+      TransactionAttribute declared, Class<?> type, ListableBeanFactory beans) {
     var name = declared.getQualifier();
-    var manager =
-        name != null && !name.isEmpty()
-            ? BeanFactoryAnnotationUtils.qualifiedBeanOfType(beans, TransactionManager.class, name)
-            : beans.getBeanProvider(TransactionManager.class).getIfUnique();
-    return manager == null || manages(manager, source);
+    if (name != null && !name.isEmpty()) {
+      return BeanFactoryAnnotationUtils.qualifiedBeanOfType(beans, TransactionManager.class, name);
+    }
+    var ofType = AnnotatedElementUtils.findMergedAnnotation(type, Qualifier.class);
+    if (ofType != null
+        && !BeanFactoryAnnotationUtils.qualifiedBeansOfType(
+                beans, TransactionManager.class, ofType.value())
+            .isEmpty()) {
+      return BeanFactoryAnnotationUtils.qualifiedBeanOfType(
+          beans, TransactionManager.class, ofType.value());
+    }
+    var configurer = beans.getBeanProvider(TransactionManagementConfigurer.class).getIfUnique();
+    return configurer != null
+        ? configurer.annotationDrivenTransactionManager()
+        : beans.getBeanProvider(TransactionManager.class).getIfUnique();
   }
 
-  /**
-   * The application's manager of this source, or else a plain one. Throws if it cannot be obeyed.
-   */
-  static DataSourceTransactionManager managerOf(DataSource source, ListableBeanFactory beans) {
-    var all = beans.getBeanProvider(TransactionManager.class);
-    var manager =
-        Stream.concat(Stream.ofNullable(all.getIfUnique()), all.stream())
+  /** The application's only manager of this source, or else a plain one. */
+  private static TransactionManager soleManager(
+      DataSource source, ListableBeanFactory beans, String where) {
+    var all =
+        beans.getBeanProvider(TransactionManager.class).stream()
             .filter(it -> manages(it, source))
-            .map(it -> Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(it), it))
-            .map(DataSourceTransactionManager.class::cast)
-            .findFirst()
-            .orElseGet(() -> new DataSourceTransactionManager(source));
+            .toList();
+    Operations.require(
+        all.size() < 2,
+        where,
+        "could use several transaction managers. Name one with @Transactional");
+    return all.isEmpty() ? new DataSourceTransactionManager(source) : all.get(0);
+  }
+
+  /** The manager behind any proxy. Throws if it cannot be obeyed. */
+  private static DataSourceTransactionManager checked(TransactionManager bean) {
+    var manager =
+        (DataSourceTransactionManager)
+            Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(bean), bean);
     for (var method : ReflectionUtils.getAllDeclaredMethods(ClassUtils.getUserClass(manager))) {
       var type = method.getDeclaringClass();
       Operations.require(

@@ -13,8 +13,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.ListableBeanFactory;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
-import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionSystemException;
 
 /**
@@ -45,10 +43,9 @@ final class PreparedTransactions {
   /** A crowd of prepares gets only half of the reserved connections. */
   private final Semaphore asking = new Semaphore(ReservedConnections.POOL_SIZE / 2, true);
 
-  private final DataSourceTransactionManager manager;
   private final ReservedConnections reserved;
   private final FermataProperties.Participants settings;
-  private final Map<Handler, TransactionDefinition> declared = new HashMap<>();
+  private final Map<Handler, Declarations.Wanted> declared = new HashMap<>();
 
   /** Prepares that wait for one row must leave connections for the rest of the application. */
   private final Semaphore preparing;
@@ -67,7 +64,6 @@ final class PreparedTransactions {
     for (var participant : participants) {
       declared.put(participant, Declarations.of(participant, source, beans));
     }
-    manager = Declarations.managerOf(source, beans);
     this.settings = settings;
     preparing = new Semaphore(settings.maxConcurrent(), true);
     reserved = ReservedConnections.beside(source, beans);
@@ -84,11 +80,9 @@ final class PreparedTransactions {
       throw new BusyException("Others are preparing.");
     }
     try {
-      new PreparingManager(manager, call, found.place)
+      new PreparingManager(Objects.requireNonNull(declared.get(participant)), call, found.place)
           .prepare(
-              Objects.requireNonNull(declared.get(participant)),
-              settings.lockTimeout(),
-              connection -> participant.invoke(request, call, connection));
+              settings.lockTimeout(), connection -> participant.invoke(request, call, connection));
     } catch (RuntimeException e) {
       throw explained(e);
     } finally {

@@ -43,13 +43,15 @@ final class PreparingManager extends DataSourceTransactionManager {
           + "')";
 
   private final DataSourceTransactionManager applications;
+  private final transient TransactionDefinition declared;
   private final transient ServiceCall call;
   private final transient Votes.Place place;
   private boolean isPrepared;
 
-  PreparingManager(DataSourceTransactionManager applications, ServiceCall call, Votes.Place place) {
-    super(requireNonNull(applications.getDataSource()));
-    this.applications = applications;
+  PreparingManager(Declarations.Wanted wanted, ServiceCall call, Votes.Place place) {
+    super(requireNonNull(wanted.manager().getDataSource()));
+    this.applications = wanted.manager();
+    this.declared = wanted.definition();
     this.call = call;
     this.place = place;
     setRollbackOnCommitFailure(true);
@@ -58,14 +60,12 @@ final class PreparingManager extends DataSourceTransactionManager {
   }
 
   /** Returns only if the transaction is prepared. */
-  void prepare(TransactionDefinition declared, Duration lockTimeout, Consumer<Connection> method) {
+  void prepare(Duration lockTimeout, Consumer<Connection> method) {
     var template = new TransactionTemplate(this, declared);
-    // What the method declares is how it joins this one.
-    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
     template.executeWithoutResult(
         status -> {
           var connection = DataSourceUtils.getConnection(obtainDataSource());
-          begin(new Session(connection), declared, lockTimeout);
+          begin(new Session(connection), lockTimeout);
           method.accept(lent(connection));
         });
     if (!isPrepared) {
@@ -73,8 +73,9 @@ final class PreparingManager extends DataSourceTransactionManager {
     }
   }
 
+  /** The template's copy of the definition lacks its labels. */
   @Override
-  protected void doBegin(Object transaction, TransactionDefinition declared) {
+  protected void doBegin(Object transaction, TransactionDefinition copy) {
     delegate("doBegin", transaction, declared);
     var begun = ((JdbcTransactionObjectSupport) transaction).getConnectionHolder();
     bind(
@@ -114,7 +115,7 @@ final class PreparingManager extends DataSourceTransactionManager {
     ReflectionUtils.invokeMethod(method, applications, arguments);
   }
 
-  private void begin(Session session, TransactionDefinition declared, Duration lockTimeout) {
+  private void begin(Session session, Duration lockTimeout) {
     var db = session.db;
     db.execute("set transaction read write; set local lock_timeout = " + lockTimeout.toMillis());
     var identity = "select current_database() || ' ' || to_regclass(?)::oid";

@@ -15,6 +15,8 @@ import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.interceptor.TransactionAttribute;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** An application with a customized transaction manager, and one for a second source. */
@@ -23,19 +25,28 @@ import org.springframework.transaction.support.TransactionTemplate;
 class Managers {
   static class OfficeManager extends DataSourceTransactionManager {
     private static final long serialVersionUID = 1;
+    private final String home;
+
+    OfficeManager(DataSource source, String home) {
+      super(source);
+      this.home = home;
+    }
 
     @Override
     protected void doBegin(Object transaction, TransactionDefinition definition) {
       super.doBegin(transaction, definition);
-      new JdbcTemplate(obtainDataSource()).execute("set local app.office = north");
+      var office =
+          definition instanceof TransactionAttribute it && !it.getLabels().isEmpty()
+              ? it.getLabels().iterator().next()
+              : home;
+      new JdbcTemplate(obtainDataSource()).execute("set local app.office = " + office);
     }
   }
 
   @Bean
   @Primary
   static OfficeManager office(DataSource source) {
-    var manager = new OfficeManager();
-    manager.setDataSource(source);
+    var manager = new OfficeManager(source, "north");
     manager.setDefaultTimeout(10);
     manager.addListener(
         new TransactionExecutionListener() {
@@ -48,6 +59,11 @@ class Managers {
           }
         });
     return manager;
+  }
+
+  @Bean
+  static OfficeManager southern(DataSource source) {
+    return new OfficeManager(source, "south");
   }
 
   @Bean
@@ -68,6 +84,18 @@ class Managers {
   void customized(Debit debit) {
     var sql = "select current_setting('app.' || ?)";
     note(db.queryForObject(sql, String.class, debit.account()), debit);
+  }
+
+  @FermataParticipant
+  @Transactional("southern")
+  void named(Debit debit) {
+    note(db.queryForObject("show app.office", String.class), debit);
+  }
+
+  @FermataParticipant
+  @Transactional(label = "west")
+  void labelled(Debit debit) {
+    named(debit);
   }
 
   @FermataParticipant

@@ -32,6 +32,8 @@ class ManagersIT {
   @CsvSource({
     "customized, office, north",
     "customized, clerk, ann",
+    "named, named, south",
+    "labelled, labelled, west",
     "abroad, abroad, repeatable read",
     "supporting, supporting, read committed",
     "demanding, demanding, read committed"
