@@ -217,7 +217,9 @@ public final class Positions implements Sequencer {
         askAll();
         return;
       }
-      router.send(proxy, packet(Increment.newBuilder().setTicks(ticks).setProxied(true)));
+      router.send(
+          proxy,
+          packet(Increment.newBuilder().setAtLeast(highest).setTicks(ticks).setProxied(true)));
       resend =
           loop.after(
               proxies.patienceMillis(),

@@ -136,6 +136,17 @@ class PositionsTest {
     assertThat(got).containsExactly("a 1:200000z");
   }
 
+  /** That is how a deploy or a revocation begins its epoch. */
+  @Test
+  void aProxyIsToldHowFarToRaiseTheCounter() {
+    becomeBusy();
+    askBatched("a");
+    var increment = stage.sent.getFirst().packet().getIncrement();
+
+    assertThat(increment.getProxied()).isTrue();
+    assertThat(increment.getAtLeast()).isEqualTo(offer(1, 100_001).getReached());
+  }
+
   @Test
   void aSilentProxyCostsMillisecondsAndIsNotAskedNext() {
     becomeBusy();
