@@ -24,12 +24,9 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsThroughEveryFaultAndOnEveryPath() {
-    var seedRunner =
-        SeedRunner.run(1, SEEDS, CORES, 5 + OpenSeedsTest.SEEDS.size(), System.out::println);
+    var seedRunner = SeedRunner.run(1, SEEDS, CORES, 5, System.out::println);
     System.out.println(seedRunner);
-    assertThat(seedRunner.failed())
-        .filteredOn(it -> !OpenSeedsTest.SEEDS.contains(it.seed()))
-        .isEmpty();
+    assertThat(seedRunner.failed()).isEmpty();
     // One seed in a hundred has a prepare come late enough to be logged after its settlement.
     assertThat(seedRunner.missed())
         .filteredOn(it -> it != CoveragePoint.FAILING_ARCHIVE && it != CoveragePoint.PROMOTED)
