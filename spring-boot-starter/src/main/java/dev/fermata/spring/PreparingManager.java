@@ -14,6 +14,8 @@ import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DataSourceUtils;
 import org.springframework.jdbc.datasource.JdbcTransactionObjectSupport;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.interceptor.DelegatingTransactionAttribute;
+import org.springframework.transaction.interceptor.TransactionAttribute;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.DefaultTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -29,6 +31,7 @@ final class PreparingManager extends DataSourceTransactionManager {
   private static final long serialVersionUID = 1;
   private static final Set<String> ENDS_A_TRANSACTION =
       Set.of("commit/0", "rollback/0", "setAutoCommit/1");
+  private static final String SET_ROLE = "select set_config('role', ?, true)";
   private static final String NOT_YOURS_TO_END =
       "Only its workflow ends this transaction. Throw to say no.";
 
@@ -43,7 +46,7 @@ final class PreparingManager extends DataSourceTransactionManager {
           + "')";
 
   private final DataSourceTransactionManager applications;
-  private final transient TransactionDefinition declared;
+  private final transient TransactionAttribute declared;
   private final transient ServiceCall call;
   private final transient Votes.Place place;
   private boolean isPrepared;
@@ -76,7 +79,16 @@ final class PreparingManager extends DataSourceTransactionManager {
   /** The template's copy of the definition lacks its labels. */
   @Override
   protected void doBegin(Object transaction, TransactionDefinition copy) {
-    delegate("doBegin", transaction, declared);
+    var writable =
+        new DelegatingTransactionAttribute(declared) {
+          private static final long serialVersionUID = 1;
+
+          @Override
+          public boolean isReadOnly() {
+            return false; // Until the vote's row is written.
+          }
+        };
+    delegate("doBegin", transaction, writable);
     var begun = ((JdbcTransactionObjectSupport) transaction).getConnectionHolder();
     bind(
         transaction, new ParticipantTransaction(begun.getConnection(), determineTimeout(declared)));
@@ -118,6 +130,9 @@ final class PreparingManager extends DataSourceTransactionManager {
   private void begin(Session session, Duration lockTimeout) {
     var db = session.db;
     db.execute("set transaction read write; set local lock_timeout = " + lockTimeout.toMillis());
+    // The manager may have set a role that has no right to the starter's table.
+    var role = db.queryForObject("select current_setting('role')", String.class);
+    db.queryForList(SET_ROLE, place.owner());
     var identity = "select current_database() || ' ' || to_regclass(?)::oid";
     if (!place.identity().equals(db.queryForObject(identity, String.class, place.table()))) {
       throw Declarations.refusal("runs in another database than its confirm would");
@@ -126,6 +141,7 @@ final class PreparingManager extends DataSourceTransactionManager {
     if (!Votes.insert(db, place, call.id(), call.workflowId(), true)) {
       throw new BusyException("Another attempt has just ended it.");
     }
+    db.queryForList(SET_ROLE, requireNonNull(role));
     if (declared.isReadOnly()) {
       db.execute("set transaction read only");
     }
@@ -145,7 +161,7 @@ final class PreparingManager extends DataSourceTransactionManager {
       // Deferred triggers still run under the method's role.
       checks.execute("close fermata_guard; set constraints all immediate");
       session.db.execute("set local session authorization default; " + Session.DEMAND_DURABILITY);
-      session.db.queryForList("select set_config('role', ?, true)", place.owner());
+      session.db.queryForList(SET_ROLE, place.owner());
       session.end("prepare transaction '" + Votes.nameOf(call) + "'");
       connection.commit(); // Nothing is left to commit, but a pool cannot know that.
       isPrepared = true;

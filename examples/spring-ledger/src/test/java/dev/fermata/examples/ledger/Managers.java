@@ -39,7 +39,11 @@ class Managers {
           definition instanceof TransactionAttribute it && !it.getLabels().isEmpty()
               ? it.getLabels().iterator().next()
               : home;
-      new JdbcTemplate(obtainDataSource()).execute("set local app.office = " + office);
+      new JdbcTemplate(obtainDataSource())
+          .queryForList("select set_config('app.office', ?, true)", office);
+      if (office.equals("teller")) {
+        new JdbcTemplate(obtainDataSource()).execute("set local role teller");
+      }
     }
   }
 
@@ -96,6 +100,12 @@ class Managers {
   @Transactional(label = "west")
   void labelled(Debit debit) {
     named(debit);
+  }
+
+  @FermataParticipant
+  @Transactional(label = "teller")
+  void confined(Debit debit) {
+    note(db.queryForObject("select current_user", String.class), debit);
   }
 
   @FermataParticipant

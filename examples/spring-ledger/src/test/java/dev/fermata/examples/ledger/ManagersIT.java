@@ -26,6 +26,7 @@ class ManagersIT {
             "--spring.profiles.active=managers",
             "--spring.datasource.hikari.auto-commit=false");
     site.start(Site.Part.APPLICATION);
+    site.db.execute("create role teller; grant teller to app; grant insert on entries to teller");
   }
 
   @ParameterizedTest
@@ -34,6 +35,7 @@ class ManagersIT {
     "customized, clerk, ann",
     "named, named, south",
     "labelled, labelled, west",
+    "confined, confined, teller",
     "abroad, abroad, repeatable read",
     "supporting, supporting, read committed",
     "demanding, demanding, read committed"
