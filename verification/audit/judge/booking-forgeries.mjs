@@ -1,6 +1,6 @@
 // One forgery for each complaint of bookings.mjs. `says` is a part of the complaint that it must draw.
 import { ARENA } from '../load/bookings.mjs';
-import { bookingReasons, dueIn, isAnswer, isNeverRewound, lists, messages, notices, prepares, progress, reportsOf, reservations, seatedAt } from './bookings.mjs';
+import { bookingReasons, conflicts, dueIn, isAnswer, isNeverRewound, lists, messages, notices, prepares, progress, reportsOf, reservations, seatedAt } from './bookings.mjs';
 import { amend, repeat, retell, rewrite, swap } from './doctoring.mjs';
 import { purchases } from './purchases.mjs';
 import { replay } from './replay.mjs';
@@ -69,6 +69,8 @@ export const BOOKING_FORGERIES = {
   "a branch's label outlasts it": forgery('labels', lists, 'has [', (record, history) => relist(record, history, () => ({ label: 'extra' }))),
   'progress is behind a reply': forgery('labels', progress, 'replies', (record, history) =>
     amend(record, reportsOf(sale(history)).at(-1), { state: 'running', progress: { notes: 0 } })),
+  'a booking is paused for nothing': forgery('messages', conflicts, 'had not changed', (record, history) =>
+    repeat(record, reportsOf(sale(history))[0], { op: 'waive' })),
   'a label is lost': forgery('labels', progress, 'replies', (record, history) => amend(record, reportsOf(sale(history)).at(-1), { labels: {} })),
   'free seats are called contested': forgery('reasons', bookingReasons, 'no cause', (record, history) =>
     retell(record, history.bookings.find(({ wish, outcome }) => wish.show === ARENA && wish.reserveMs > 0 && outcome), { state: 'aborted', reason: 'contested' })),

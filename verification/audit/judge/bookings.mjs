@@ -1,5 +1,5 @@
 // Bookings: prepares, reservations, messages, progress, labels and the notice of the end. Their tuples are judged by the replay.
-import { ARENA, FIXED_TARIFF } from '../load/bookings.mjs';
+import { ARENA, FIXED_TARIFF, RETURNING_TARIFF } from '../load/bookings.mjs';
 import { FOREVER } from '../load/orders.mjs';
 import { canonical, clock, equal, groupBy, sum } from '../rig/basics.mjs';
 import { cite, earliest, effectsOf, isSuccess } from './history.mjs';
@@ -99,6 +99,15 @@ export function* messages(history) {
   }
 }
 
+/** A conflict that was waived needs its cause: the booking has met two prices. */
+export function* conflicts(history) {
+  for (const { id, votes, requests } of history.bookings.filter(isCommitted)) {
+    const waiver = requests.find(({ op }) => op === 'waive');
+    const charges = votes.filter(({ operation, step }) => operation === 'card' && step === 'prepare').map(({ request }) => request);
+    if (waiver && distinct(charges, 'cents') < 2) yield ['messages', `${id} was paused though its price had not changed ${cite(waiver)}`];
+  }
+}
+
 export function* notices(history) {
   const essence = ({ id, state, position, reason, result }) => canonical([id, state, position ?? null, reason ?? null, result ?? null]);
   const byWorkflow = groupBy(history.all('notice'), ({ workflow }) => workflow);
@@ -171,7 +180,7 @@ export function* bookingReasons(history) {
   }
 }
 
-export const BOOKING_RULES = [prepares, reservations, messages, notices, lists, progress, bookingReasons];
+export const BOOKING_RULES = [prepares, reservations, messages, conflicts, notices, lists, progress, bookingReasons];
 
 export function coverageOfBookings(history) {
   const { bookings, workflows } = history;
@@ -179,6 +188,7 @@ export function coverageOfBookings(history) {
   const aborts = (reason) => workflows.filter(({ outcome }) => outcome?.reason === reason).length;
   const notes = (wanted) => bookings.flatMap(notesOf).filter(({ status }) => status === wanted).length;
   const committedAfter = (field) => bookings.filter((booking) => isCommitted(booking) && booking.outcome[field] > 0).length;
+  const returned = bookings.filter((booking) => isCommitted(booking) && booking.outcome.rewinds > 0 && booking.wish.tariff === RETURNING_TARIFF);
   const ends = distinct(history.all('notice'), 'key');
   return {
     prepares: { confirmed: steps('confirm'), released: steps('release'), vetoed: aborts('vetoed') },
@@ -188,7 +198,14 @@ export function coverageOfBookings(history) {
       contested: aborts('contested'),
       clearances: history.all('clearance').length,
     },
-    messages: { replies: notes(200), refusals: notes(422), 'too late': notes(410), 'commits after a rewind': committedAfter('rewinds'), 'after a resumption': committedAfter('resumes') },
+    messages: {
+      replies: notes(200),
+      refusals: notes(422),
+      'too late': notes(410),
+      'commits after a rewind': committedAfter('rewinds'),
+      'of them at the same price': returned.length,
+      'after a resumption': committedAfter('resumes'),
+    },
     notices: { ends, repeats: history.all('notice').length - ends },
     labels: {
       lists: history.all('listing').length,

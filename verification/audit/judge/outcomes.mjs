@@ -15,6 +15,7 @@ const EXPECTED_STATUSES = {
   deploy: [200],
   migrate: [200],
   resume: [200],
+  waive: [200],
   list: [200],
   resend: [200, 404],
   reshard: [200],

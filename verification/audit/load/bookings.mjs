@@ -12,7 +12,9 @@ const SHOWS = ['show0', 'show1', 'show2', ARENA];
 const GUESTS = range(12).map((index) => `guest${index}`);
 export const FIXED_TARIFF = 'fixed';
 const CHANGING_TARIFFS = ['tariff0', 'tariff1'];
-const TARIFFS = [FIXED_TARIFF, ...CHANGING_TARIFFS];
+/** Its price is taken away and put back, which rewinds a booking into the same requests. */
+export const RETURNING_TARIFF = 'returning';
+const TARIFFS = [FIXED_TARIFF, RETURNING_TARIFF, ...CHANGING_TARIFFS];
 const OPENING = { put: [...SHOWS.map((show) => put('seats', show, show === ARENA ? 1_000_000 : 5)), ...TARIFFS.map((tariff) => put('prices', tariff, 1, { cents: 99 }))] };
 // The documents free a reservation "a moment" after its workflow has ended.
 const MOMENT_MILLIS = 5000;
@@ -20,6 +22,7 @@ const MOMENT_MILLIS = 5000;
 export class Bookings {
   #greeted = new Set();
   #talks = [];
+  #tariffs = new Map();
 
   constructor(cluster, workload, dice) {
     Object.assign(this, { cluster, workload, client: workload.client, dice });
@@ -36,6 +39,8 @@ export class Bookings {
     workload.every(0.5, (number) => this.#reprice(number));
     workload.every(5, () => client.read(this.#anyNode, [{ channel: 'seats' }], 1000));
     workload.every(2, () => this.#list(dice.pick(['guest', 'guest', 'extra']), dice.pick(GUESTS), dice.chance(0.7)));
+    this.#withdrawAndReturn();
+    this.#resolveConflicts();
   }
 
   /** Waits for the last replies and endings, and looks at what is left. */
@@ -71,12 +76,41 @@ export class Bookings {
     const { dice } = this;
     const reserveMs = dice.pick([0, 1500, FOREVER, FOREVER, FOREVER]);
     const input = { show: dice.pick(SHOWS), seats: dice.pick([1, 1, 1, 1, 2, 2, 2, 15]), reserveMs, tariff: dice.pick(TARIFFS), to: dice.pick(GUESTS) };
+    this.#tariffs.set(id, input.tariff);
     return this.workload.launch(id, 'book', { input, script: { cancel: { delay: dice.pick([0, 300, 2000]) } } });
   }
 
   #reprice(number) {
     const tariff = this.dice.pick(CHANGING_TARIFFS);
     return this.workload.transact(`price-${number}`, { take: [take('prices', tariff, 1)], put: [put('prices', tariff, 1, { cents: 100 + number })] });
+  }
+
+  async #withdrawAndReturn() {
+    const { workload } = this;
+    for (let number = 0; !workload.isStopped; number++) {
+      await workload.transact(`withdraw-${number}`, { take: [take('prices', RETURNING_TARIFF, 1)] });
+      await sleep(500);
+      await workload.transact(`return-${number}`, { put: [put('prices', RETURNING_TARIFF, 1, { cents: 99 })] });
+      await sleep(3000);
+    }
+  }
+
+  /**
+   * A new price changes a request that comes before the notes, which takes a waiver. A price that is missing for a moment
+   * must take only a resume, and but for bug 1580 would take nothing. The fixed tariff gets no help.
+   */
+  async #resolveConflicts() {
+    const { workload, client } = this;
+    const resolve = ({ id }) => {
+      const [tariff, path] = [this.#tariffs.get(id), `/v1/admin/pauses/${id}?reason=conflict`];
+      if (CHANGING_TARIFFS.includes(tariff)) return client.insist({ op: 'waive', id }, 'DELETE', `${path}&waive=true`);
+      if (tariff === RETURNING_TARIFF) return client.insist({ op: 'resume', id }, 'DELETE', path);
+    };
+    while (!workload.isStopped || workload.unfinished.size > 0) {
+      const { answer } = await client.insist({ op: 'list' }, 'GET', '/v1/workflows?reason=conflict&limit=200');
+      await Promise.all((answer.workflows ?? []).map(resolve));
+      await sleep(200);
+    }
   }
 
   /** Two senders race each other, and a straggler races the last word. Every note is sent again after that. */
