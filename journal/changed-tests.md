@@ -951,3 +951,59 @@ In both tests the store now answers one kind of request, for a group's last move
 | `StarterTest` compared an answer's text, with fields in the record's order | The fields are sorted, as a workflow writes them |
 | The simulation's `Services` accepted only 410 for a late post | It also accepts 409 for a trigger's run, which is the fix of bug 1490 |
 | The simulation's `Submission` asked again after a child's 404, and took any refusal for a purge | Both are failures now |
+
+## What had had no second reader
+
+A model that wrote none of these read their diffs from 16faa6fc to 31fe37a6. It ran only the audit.
+
+| Test | Verdict |
+| --- | --- |
+| `ParticipantIT` | Stricter: two more cases |
+| The audit's `judge/bookings.mjs`, `judge/purchases.mjs` and `load/bookings.mjs` | Stricter. Each scarce show keeps its rates, and a fourth excuses no `contested` or `reserved` |
+| The audit's `rough/judge.mjs`, `FinalStateCheck` and `Registry` | Stricter: each excuses a subset of what it did |
+| `Checker`, `PurchaseModel` and `TransactionModel` | Stricter. The models pass any `reserved`, but `ReservedAborts` judges each one, by amount, time and owner. Its only new slack is the clocks' error |
+| `ChangePages` and `ClientLoad` | As strict. No id can be reused, and the same share of purged ones must now be refused |
+| `LabelIndexCheck` and `ArchiveClient` | As strict. They gained the keys of namespaces, and two points of coverage |
+| `Composer` and `Repairs` | Stricter in judging. Steady scores replace two in five of the tame ones, and no kind of score is gone |
+| `SimulationTest` | Stricter: twice the seeds with an archive, their coverage, and the stories. Each seed that it excuses runs in `OpenSeedsTest` |
+| The tests for 944 | Stricter. The old one accepted any pause. They demand that very pause, also after a resume and a failover, and what a waiver commits |
+| The tests for 947 | Stricter: both orders, six inputs and a failover. They may take a second waiver |
+| The tests for 862 | The old one was wrong: its handler had had the request, so it demanded a second delivery of a once call. `ReloadedServersTest` makes its real demand of real servers |
+| `RepairCommandsTest` and `SharedKeyLifetimeTest` | The cases that they lost are in `LateRepairsTest` and `ConsumerDeedsTest`. Of the first, only its name was read |
+| `FETCHED_ONCE` less the stub's lag | **Looser, and kept.** The old rule blamed the sender for time that the stub had lost. It is one of the rule's three clauses, and the simulation judges it exactly. The excuse has no cap |
+| `PurchaseCostTest` at 78,000 bytes | **Looser, and kept.** It is 18% over the 66,000 of the last release. It guards no promise, and still catches the fourfold growth that it was written for |
+
+**Still weaker than in the last release.** No change to a test can mend these.
+
+| Test | What it has lost |
+| --- | --- |
+| `TimedOutWaitsTest.aWorkflowGoesOnOnceTheLateTupleIsTakenAway` | It needs a waiver, where a resume did. An operator was needed before too, and the result is the same |
+| `ReplyDuringARewindTest.aLoopThatRunsOutOfTime…` | It needs a waiver, where it committed by itself. Its price and its reply both come before the deadline, which the proof in bug 1001 does not cover |
+
+### The audit's bookings
+
+`3-booked` demanded that every booking ends by itself. But a new price changes a request that comes before the booking's messages, which is now a conflict.
+So the audit waives those whose price changes. That alone was **looser**: it waived any conflict of two bookings in three, and left few commits after a rewind with no operator (31, of 929).
+
+The second reader added two things, which nobody else has read. A booking that commits after a waiver must have prepared at two prices, and a forgery shows that this rule can fail.
+And a fourth tariff is taken away and put back, so its bookings are rewound and must commit with no waiver. That showed [bug 1580](bugs/1580-a-missing-tuple-pauses.md), for which they get a plain resume.
+
+It passed with `SEED=13655 MINUTES=8` on three cores. With 6 minutes there, and before those additions, two faults and the last questions did not fit. `5-booked` was not run.
+
+## The changes since 31fe37a6
+
+The same model read each diff that removes a line of a test, or marks one.
+
+| Test | Verdict |
+| --- | --- |
+| `Throwers.inARestore` and the `Knot` of `CyclesTest` | As strict. Their programs have another cause for the same failure, and no assertion changed |
+| `UnsentMemosTest`, `RandomListenersTest`, `OldReleasesIT`, `Succession` and the simulation's `Submission` | Stricter |
+| `OpenMigrationBugsTest` | Its second demand was wrong: no program without a migration meets it. Its replacement pins both results |
+| The test of 1365, now in `PausedRacesTest` | The same, without the mark |
+| `RestoredDeedsTest` and `RetentionTest` | Stricter. The old demands were bugs |
+| `EvictionTest`, `EvictionWalk` and `SlowStore` | **Weaker on progress,** and [forced](limits/either-or.md#a-token-store-that-does-not-answer) |
+| The simulation's `Operator` | As strict. A status must still name the lost node |
+| `OpenNodeIT` | Stricter. The old history must pass, and the mark has moved to a harder one |
+| `StarterTest`, `LateReadersIT`, `WaitingRunsTest`, `DeclarationsTest`, `ArchitectureTest` and five planted bugs | As strict |
+| The simulation's `Services` | It accepted 409 for any trigger's run. **Mended:** no such run calls those services, so the excuse is gone |
+| The simulation's `Team` | **Looser, and right.** The released manual counts the wait for a cut against a timeout. But one long wait excuses every later `no-vote` of that seed |

@@ -24,3 +24,5 @@ It would also need a position for a workflow's first call, which has none today.
 A second model found the argument sound, and that it does not excuse the bug: where two histories look the same, a pause is right.
 
 **Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

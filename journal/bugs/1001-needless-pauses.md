@@ -14,3 +14,5 @@
 It can commit "none" to a buyer who replied in time, or stop. Its waits have changed, so this is no harmless rewind. The argument does not cover a price that came before `due`, if that is noticed later, or if the restarted polls run past it. Those pauses are needless, and the test shows the second.
 
 **Test.** `OpenRewindBugsTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`. In the simulation, a dialogue with such a loop may pause.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -18,3 +18,5 @@ So only whoever knows that the old cluster is gone, and what it told its clients
 The fix left to try is to end them from there. A promotion does just that, but a restore to an earlier cut does not.
 
 **Test.** `RestoredPreparesTest.aPrepareFromAfterThatPointIsEnded`, which is expected to fail. The simulation demands such endings only after a promotion.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

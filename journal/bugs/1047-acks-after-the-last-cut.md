@@ -34,3 +34,5 @@ an ordinary fault of the store stop every ack. For the same reason `promote` can
 The simulation missed it because it demanded only the commits below the cut.
 
 **Cost.** A full store, a lost shard or an image that takes over ten minutes now stops all writes. Three new fields in format 10.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

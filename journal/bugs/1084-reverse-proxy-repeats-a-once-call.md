@@ -11,3 +11,5 @@ No node can prevent it, and nothing was changed.
 Refusing once deeds with such a method was weighed. It would stop programs whose services have no proxy, and leave their authors only `keyed()`, which repeats more.
 
 **Test.** `OpenCallBugsTest` shows it with the real nginx and two backends.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

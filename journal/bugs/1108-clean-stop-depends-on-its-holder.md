@@ -26,3 +26,5 @@ C is down, B stops cleanly, A dies, and B and C start again. They wait, though a
 
 B and C know the same in both, and must wait in the first. They can go on in the second only if step 2 of the first is forbidden. That step is the promise that a node may reboot while another is down.
 So the nodes alone can have one or the other, and reboots are the more common. A token store gives both (`withATokenStoreItSurvivesThatToo`).
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -10,3 +10,5 @@
 Only the rest of the run tells the two apart. The ticket lasts no longer than its program asked for. Nothing was built.
 
 **Test.** `OpenStallsTest.copiesThatARewoundRunNoLongerWantsAreFree`. Its twin, `butThoseThatItWantsLaterAreKept`, has the same journal when the rival asks, and needs the opposite answer.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

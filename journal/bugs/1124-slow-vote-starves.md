@@ -13,3 +13,5 @@ A second model weighed keeping the contender's exclusive turn through its vote, 
 A crowd on one counter and one row would then commit once for each lapse, up to 30 s apart, and plain writers would wait for an outside service. Letting those with a yes pass brings the starving back. That was not built either.
 
 **Test.** `OpenStallsTest.aVoteThatIsSlowerThanItsTupleEndsOrIsPaused`.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -18,3 +18,5 @@ repeats it, sends B, and the first arrives last. The node sees the same connecti
 **Test.** `OpenNodeIT.aTryWithoutAStampThatWasHeldBackIsRefused`. `soIsOneThatAProxyHeldBeforeItConnected` is expected to fail.
 
 **Cost.** A timer for each new connection, and a reading of the counter for a slow one. A client that connects long before its first request gets 412 if another has changed the same thing meanwhile.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

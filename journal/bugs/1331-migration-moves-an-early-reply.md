@@ -16,3 +16,5 @@ A fix may still add labels of other names, or a first progress. Comparing the su
 **What is no bug.** A message comes before its wait, and a fix adds a question in the part that has not run yet. The message then counts for that question.
 But so it does if the new code has run from the start, with the same requests and inputs at the same times. The migration has moved nothing: the program asks twice, and listens once.
 `aMessageThatIsAheadOfAQuestionFaresTheSameWithoutAMigration` runs both.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -17,3 +17,5 @@ To tell them apart, the service would have to speak before it has the request, a
 With TLS the handshake shows that the connection was accepted, so such a call is not in a listen queue.
 
 **Test.** `OpenCallBugsTest.aOnceCallInTheListenQueueOfAClosingPortIsNotLost` is expected to fail, and `itEndsJustLikeOneThatTheServiceHasRead` shows both histories.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

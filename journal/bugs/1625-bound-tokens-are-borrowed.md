@@ -14,3 +14,5 @@ Sending a once call again after a 401 would cure both, but it is never sent twic
 **Test.** `SingleTokenServerTest.noBorrowedTokenUsesUpTheRetryUntilOneHasWorked`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
 
 **Cost.** Such a keyed call is sent three times.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

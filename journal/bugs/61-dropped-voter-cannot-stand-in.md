@@ -68,3 +68,5 @@ The first version had two holes, [1250](1250-proxy-for-one-of-two-survivors.md) 
 Never dropping a voter would fix the second case without a store too. It lost, since a node that is dead for days would then leave its groups one power cut from a stall, against a promise of today.
 
 `TwoSurvivorsTest` and `EvictionsTest.withATokenStoreEitherOfTwoThatFailedLongApartMayReturn` are its tests. It costs this: with a store, a power cut while one is away now needs the store to answer.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

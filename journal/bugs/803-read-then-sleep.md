@@ -15,3 +15,5 @@ That is enough to be seen: `FermataWorkflowsStarve` has no delay, and fires at e
 A new deed is a conflict, a run may have 5,000 prepares in all, and after 16 evictions [its next question pauses it](1002-forgotten-question.md).
 
 **Test.** `OpenRewindBugsTest.aWorkflowThatSleepsAfterAChangingPriceEnds`. The simulation's cues stop changing, so it cannot see this.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -69,3 +69,5 @@ Refusing at the door every transaction that names a dead shard would be simpler.
 | The stuck type beyond the bound | **Open**, and no design removes it. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | `FullBacklogTest`, which is expected to fail, and `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
 
 One more rule was weighed for that last row: let one start in for each of its type that ends. If one in 64 sticks, each such credit lasts for 64 starts on average, so it too only moves the end.
+
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -12,13 +12,13 @@ A model that wrote none of them tried to refute each, on paper. It took no cost 
 | [1124](../bugs/1124-slow-vote-starves.md), a slow vote | **Falls.** A turn that lapses breaks the deadlock, and the rest is cost. It is 803 only for a vote that may take any time. |
 | [97](../bugs/97-full-backlog-refuses-bystanders.md), a full backlog | **Holds** where a later answer decides the shard. Where the input does, a trial run before the start is accepted could tell. |
 | [1084](../bugs/1084-reverse-proxy-repeats-a-once-call.md), a service's own proxy | **Holds.** Refusing methods would not even suffice, since a proxy can be set to repeat any. |
-| 61, a dropped voter with no token store | **Holds.** In both of its histories a majority is up on sound disks. |
-| 1108, a clean stop with no token store | **Holds,** given that a node cannot tell a reboot from a start on another machine. It cannot, since a clone has the same ids. |
-| 1045, a prepare from after the backup | **Holds** for a backup, with the three requests that a participant takes. For an archive it rests on a choice, that `restore` fences nobody. |
-| 1047, acks after the last cut | **Holds** as a choice between two promises, which is all that it claims. |
-| 1316, a late request with no stamp | The same. Refusing such requests would cure it, and break the released manual's commands. |
-| 1492, a once call in a listen queue | **Holds,** and so does the argument on [late keyed calls](../late-requests.md#no-rule-ends-it). |
-| 1625, a token that is bound to an address | **Falls.** If the node that fetched the token also sends the once calls, both kinds of server accept them. That costs a hop. |
+| [61](../bugs/61-dropped-voter-cannot-stand-in.md), a dropped voter with no token store | **Holds.** In both of its histories a majority is up on sound disks. |
+| [1108](../bugs/1108-clean-stop-depends-on-its-holder.md), a clean stop with no token store | **Holds,** given that a node cannot tell a reboot from a start on another machine. It cannot, since a clone has the same ids. |
+| [1045](../bugs/1045-later-prepare-gets-no-ending.md), a prepare from after the backup | **Holds** for a backup, with the three requests that a participant takes. For an archive it rests on a choice, that `restore` fences nobody. |
+| [1047](../bugs/1047-acks-after-the-last-cut.md), acks after the last cut | **Holds** as a choice between two promises, which is all that it claims. |
+| [1316](../bugs/1316-unstamped-request-undoes-a-later-one.md), a late request with no stamp | The same. Refusing such requests would cure it, and break the released manual's commands. |
+| [1492](../bugs/1492-closing-port-loses-a-once-call.md), a once call in a listen queue | **Holds,** and so does the argument on [late keyed calls](../late-requests.md#no-rule-ends-it). |
+| [1625](../bugs/1625-bound-tokens-are-borrowed.md), a token that is bound to an address | **Falls.** If the node that fetched the token also sends the once calls, both kinds of server accept them. That costs a hop. |
 | The three [demands that exclude each other](either-or.md) | **Hold.** |
 
 It also read the invariants of `LastMove` and `Rivals` beside those two classes, and found no history that breaks either.

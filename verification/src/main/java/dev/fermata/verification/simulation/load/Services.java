@@ -226,10 +226,6 @@ public final class Services {
   }
 
   /** A restored cluster may never have heard of a call, and a purged workflow has forgotten it. */
-  private static boolean isRunOfATrigger(Event.Call call) {
-    return call.workflow().contains("#");
-  }
-
   private boolean mayBeUnknown(Event.Call call) {
     return call.arrivedAt() < forgottenBefore || purged.contains(call.workflow());
   }
@@ -281,7 +277,6 @@ public final class Services {
             outcome -> {
               if (outcome instanceof Outcome.Refused<Receipt>(var why, _)
                   && why != Outcome.Why.GONE
-                  && !(why == Outcome.Why.CONFLICT && isRunOfATrigger(call))
                   && !(why == Outcome.Why.NOT_FOUND && mayBeUnknown(call))) {
                 world.fail(Check.HONEST_ANSWERS, "the reply to %s met %s".formatted(call, outcome));
               }
