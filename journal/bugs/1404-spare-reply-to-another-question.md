@@ -7,6 +7,7 @@
 **Cause.** Such a rewind cuts off the calls that had followed the timeout, so the check could not ask whether the run lacked a call. It asked nothing.
 
 **Fix.** The transcript keeps whether the run that was cut off had lacked one. If so, that reply is in doubt like any other.
+The first fix covered only patterns that name the workflow. In the simulation, a signal that a later wait had told of then still went to an earlier one.
 
 **Test.** `OtherWaitsTest.aSpareReplyUndoesNoTimeoutOfAnotherQuestion`.
 

@@ -91,6 +91,9 @@ final class ReplyCheck {
     var earlier = index < 0 ? null : old.get(index);
     if (earlier != null && Inputs.areAlike(earlier, line)) {
       return repeat(index, line);
+    } else if (earlier != null && undoesATimeout(earlier, line) && transcript.wasBehind()) {
+      doubt = new Doubt(line, false, branch);
+      return false;
     } else if (earlier != null && hasLostItsTuples(earlier, line) && mayReplace(earlier, line)) {
       return repeat(index, line);
     } else if (old.isReply(line)
@@ -103,6 +106,13 @@ final class ReplyCheck {
     }
     transcript.listen();
     return add(line);
+  }
+
+  /** What a wait takes in place of its timeout is a reply, whatever its pattern names. */
+  private boolean undoesATimeout(Line earlier, Line line) {
+    return earlier.getTurnedFalse()
+        && earlier.getAlternative() == 0
+        && (old.isReply(line) || line.getPicksList().stream().anyMatch(it -> it.getTaken() > 0));
   }
 
   /** A rewind goes only to the first match that has turned false, and later ones may have too. */
@@ -180,9 +190,8 @@ final class ReplyCheck {
   private boolean mayReplace(Line earlier, Line line) {
     if (earlier.getAlternative() == 0) {
       // A copy that no wait has taken by the end goes to the last one that timed out.
-      return !(old.isReply(line) && transcript.wasBehind())
-          && line.getPicksList().stream()
-              .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
+      return line.getPicksList().stream()
+          .allMatch(it -> it.getTaken() == 0 || it.getLeft() >= old.copiesOf(it.getTuple()));
     }
     // What is taken before any output, or is left over at the end, answers no open question.
     return !old.losesAReplyTo(line)

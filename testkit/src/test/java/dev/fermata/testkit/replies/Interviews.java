@@ -71,6 +71,9 @@ final class Interviews {
         case "poll" ->
             flow.take(REPLIES.at(flow.id()), Duration.ofMinutes(20))
                 .ifPresent(it -> heard.add(words[1] + ": " + it.text()));
+        case "fetch" ->
+            flow.take(REPLIES.at("desk"), Duration.ofMinutes(20))
+                .ifPresent(it -> heard.add(words[1] + ": " + it.text()));
         case "clock" -> flow.now();
         default -> {}
       }

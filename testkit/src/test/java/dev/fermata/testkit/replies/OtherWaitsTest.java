@@ -10,6 +10,8 @@ import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Interviews.Text;
 import dev.fermata.testkit.rewinds.Outcomes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule of replies, for matches that do not wait, and for waits that a run has no time for. */
 class OtherWaitsTest {
@@ -52,13 +54,14 @@ class OtherWaitsTest {
     Outcomes.assertDoubtsAReply(run);
   }
 
-  @Test
-  void aSpareReplyUndoesNoTimeoutOfAnotherQuestion() {
+  @ParameterizedTest
+  @ValueSource(strings = {"poll", "fetch"})
+  void aSpareReplyUndoesNoTimeoutOfAnotherQuestion(String verb) {
     mail.answer(it -> it);
-    start("ask confirm, poll confirm");
-    changeTo("ask insure, poll insure, sleep 60");
+    start("ask confirm, " + verb + " confirm");
+    changeTo("ask insure, " + verb + " insure, sleep 60");
     cluster.skip(ofMinutes(30));
-    cluster.put(Interviews.REPLIES.at(run.id()), YES);
+    cluster.put(Interviews.REPLIES.at(verb.equals("poll") ? run.id() : "desk"), YES);
 
     Outcomes.assertDoubtsAReply(run);
     run.waive();
