@@ -1007,3 +1007,7 @@ The same model read each diff that removes a line of a test, or marks one.
 | `StarterTest`, `LateReadersIT`, `WaitingRunsTest`, `DeclarationsTest`, `ArchitectureTest` and five planted bugs | As strict |
 | The simulation's `Services` | It accepted 409 for any trigger's run. **Mended:** no such run calls those services, so the excuse is gone |
 | The simulation's `Team` | **Looser, and right.** The released manual counts the wait for a cut against a timeout. But one long wait excuses every later `no-vote` of that seed |
+| `SimulationTest`, without `OpenSeedsTest` | Stricter: it excuses no seed |
+| The test of bug 1001 | Right. Its old history could not be met, and the new one can |
+| `OtherWaitsTest`, `Managers`, the twin in `OpenStallsTest`, and `later-input-overtakes-a-tuple` | As strict. The old cases stand |
+| New marks for bugs 1403, 1460, 1492, 1580 and 1625 | All are on new tests |
