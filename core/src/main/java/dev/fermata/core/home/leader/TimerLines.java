@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,10 @@ final class TimerLines {
   }
 
   /** The first timer of the next line that has one due by this time. That line then goes last. */
-  @Nullable Due nextDueBy(long time) {
+  @Nullable Due nextDueBy(long time, Predicate<Namespace> hasRoom) {
     for (var line : lines.entrySet()) {
       var first = line.getValue().first();
-      if (first.time() <= time) {
+      if (first.time() <= time && hasRoom.test(line.getKey())) {
         lines.putLast(line.getKey(), line.getValue());
         return first;
       }
@@ -47,11 +48,13 @@ final class TimerLines {
     return line != null && line.first().time() <= time;
   }
 
-  /** {@link Long#MAX_VALUE} if there is no timer. */
-  long earliest() {
+  /** {@link Long#MAX_VALUE} if no line that has room has a timer. */
+  long earliest(Predicate<Namespace> hasRoom) {
     long earliest = Long.MAX_VALUE;
-    for (var line : lines.values()) {
-      earliest = Math.min(earliest, line.first().time());
+    for (var line : lines.entrySet()) {
+      if (hasRoom.test(line.getKey())) {
+        earliest = Math.min(earliest, line.getValue().first().time());
+      }
     }
     return earliest;
   }

@@ -255,8 +255,8 @@ final class TimerQueue implements LeaderTask {
 
   private void fireDue() {
     long now = answeredUntil();
-    for (int fired = 0; fired < SLICE && expiring < SLICE; fired++) {
-      var due = byDeadline.nextDueBy(now);
+    for (int fired = 0; fired < SLICE; fired++) {
+      var due = byDeadline.nextDueBy(now, this::mayExpire);
       if (due == null) {
         break;
       }
@@ -278,8 +278,7 @@ final class TimerQueue implements LeaderTask {
 
   private void expire(String id, long until) {
     var namespace = Namespace.of(id);
-    boolean isFull = expiring >= SLICE && expiringOf.containsKey(namespace);
-    var workflow = closed || isFull ? null : workflows.find(id);
+    var workflow = closed || !mayExpire(namespace) ? null : workflows.find(id);
     if (workflow != null && byWorkflow.containsKey(id)) {
       clear(id);
       expiring++;
@@ -298,8 +297,11 @@ final class TimerQueue implements LeaderTask {
   }
 
   private void scheduleNext() {
-    if (expiring < SLICE) {
-      scheduleBy(byDeadline.earliest());
-    }
+    scheduleBy(byDeadline.earliest(this::mayExpire));
+  }
+
+  /** A namespace that has no timeout in the log need not wait for those of a crowd. */
+  private boolean mayExpire(Namespace namespace) {
+    return expiring < SLICE || !expiringOf.containsKey(namespace);
   }
 }
