@@ -86,7 +86,8 @@ public final class ClientSession extends Http2ConnectionHandler {
       Http2ConnectionEncoder encoder,
       Http2Settings settings,
       Builder builder) {
-    super(decoder, encoder, settings, true);
+    // The last argument keeps the preface for the write of the first request.
+    super(decoder, encoder, settings, true, false);
     this.loop = builder.loop;
     this.bodies = builder.bodies;
     this.listener = builder.listener;
@@ -146,7 +147,6 @@ public final class ClientSession extends Http2ConnectionHandler {
       decoderEnforceMaxRstFramesPerWindow(0, 0);
       encoderEnforceMaxRstFramesPerWindow(0, 0);
       gracefulShutdownTimeoutMillis(0);
-      flushPreface(false);
       return build();
     }
 
