@@ -948,6 +948,7 @@ In both tests the store now answers one kind of request, for a group's last move
 | --- | --- |
 | `ChildrenAfterTheAckTest` had been deleted | It is back, and also has 1,000 children |
 | `RetentionTest` demanded that a child's generated id is not kept | It demands that it is. The old demand was bug 1600 |
+| `OddServicesTest.eachBodyIsSentToItsEndBeforeTheNext` failed in one run of 50, when a full window made the pool open a second connection, whose streams also count from 1 | It demands the same order on each connection, which is what shares a window |
 | `StarterTest` compared an answer's text, with fields in the record's order | The fields are sorted, as a workflow writes them |
 | The simulation's `Services` accepted only 410 for a late post | It also accepts 409 for a trigger's run, which is the fix of bug 1490 |
 | The simulation's `Submission` asked again after a child's 404, and took any refusal for a purge | Both are failures now |

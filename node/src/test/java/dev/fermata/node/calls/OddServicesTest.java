@@ -47,6 +47,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.CountDownLatch;
@@ -436,19 +437,27 @@ class OddServicesTest {
    */
   @Test
   void eachBodyIsSentToItsEndBeforeTheNext() {
-    var parts = new CopyOnWriteArrayList<Long>();
+    var parts = new ConcurrentHashMap<Object, List<Long>>();
     var url =
         serve(
             new Http2Settings(),
             request ->
                 request
-                    .handler(_ -> parts.add((long) request.streamId()))
+                    .handler(
+                        _ ->
+                            parts
+                                .computeIfAbsent(
+                                    request.connection(), _ -> new CopyOnWriteArrayList<>())
+                                .add((long) request.streamId()))
                     .endHandler(_ -> request.response().end("{}")));
     var body = ByteString.copyFrom(new byte[40_000]);
 
     var calls = IntStream.range(0, 50).mapToObj(_ -> call(url, "any", body)).toList();
     assertThat(calls).allMatch(call -> call.join().equals(ECHO));
-    assertThat(parts).isSorted();
+    assertThat(parts.values())
+        .as("the streams of each connection's parts")
+        .allSatisfy(streams -> assertThat(streams).isSorted())
+        .anyMatch(streams -> streams.stream().distinct().count() > 1);
   }
 
   @Test
