@@ -24,7 +24,7 @@ C is down, B stops cleanly, A dies, and B and C start again. They wait, though a
 | 2 | The volume starts on another machine, and commits with A. Both are cut off. | A dies. |
 | 3 | B starts on its first machine, from the copy, and meets C. | B starts on its machine, and meets C. |
 
-B and C know the same in both, and must wait in the first. They can go on in the second only if step 2 of the first is forbidden. That step is the promise that a node may reboot while another is down.
+B and C know the same in both, and must wait in the first. They can go on in the second only if step 2 of the first is forbidden. That step is the promise that a node may reboot while another is down, since it cannot tell a reboot from a start on a clone.
 So the nodes alone can have one or the other, and reboots are the more common. A token store gives both (`withATokenStoreItSurvivesThatToo`).
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

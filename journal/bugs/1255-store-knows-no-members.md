@@ -20,4 +20,5 @@ A unanimous vote reads that record, and elects no shorter log. The read must fol
 **Cost.** With a store, a group that has too few proven replicas waits for it, even if all are up. Two tests demanded the opposite, and [were changed](../changed-tests.md#a-unanimous-vote-asks-the-token-store).
 A drain or a rebuild is not reported as done while the store is away. One more object for each group that has moved.
 
-A bare mount point is an empty store of its own, and shows no move. Nor does a store show a move from before it was set.
+**What it missed.** A second reader found that the store lacked moves from before it was set, or under an earlier release. Each leader of a group that has ever moved now records its log's end
+(`norIfTheStoreWasSetAfterTheMoves`). The fix also caused [1680](1680-rebuild-stops-without-the-store.md), and leaves [1523](1523-bare-mount-point-shows-no-move.md).

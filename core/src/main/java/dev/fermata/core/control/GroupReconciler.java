@@ -33,6 +33,10 @@ public final class GroupReconciler {
     boolean eager;
     boolean viewIsFresh;
     long reportedSince;
+
+    /** When to tell the control group that the end of a move has still not been confirmed. */
+    long overdueAt = Long.MAX_VALUE;
+
     long ticks;
     long nextOfferAt;
     int offers;
@@ -138,7 +142,10 @@ public final class GroupReconciler {
       }
       return;
     }
-    now.ticks++;
+    if (now.ticks++ == 0 && Views.hasEverMoved(info)) {
+      log.confirmMove(
+          () -> {}); // The store may have been set since, or an earlier release moved it.
+    }
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);
     }
@@ -170,11 +177,16 @@ public final class GroupReconciler {
     boolean isSaved = info.getWantedCount() > 1 || savedVersion >= info.getSince();
     if (owesReport && isSaved && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
+      now.overdueAt = now.ticks + router.timings().control().heartbeatTicks;
       log.confirmMove(() -> report(log, now, info));
+    } else if (now.ticks >= now.overdueAt && now.reportedSince == info.getSince()) {
+      now.overdueAt = Long.MAX_VALUE;
+      send(now, Moved.newBuilder().setGroup(group).setSince(info.getSince()).setAwaitsStore(true));
     }
   }
 
   private void report(Log<?, ?> log, Term now, GroupInfo info) {
+    now.overdueAt = Long.MAX_VALUE;
     if (!hasArrived(log, info)) {
       now.reportedSince = 0;
       return;
@@ -182,6 +194,13 @@ public final class GroupReconciler {
     var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
     if (hasArrivalIndex(info)) {
       moved.setArrivalIndex(log.report().appliedIndex()).setReplacedIndex(info.getArrivalIndex());
+    }
+    send(now, moved);
+  }
+
+  private void send(Term now, Moved.Builder moved) {
+    if (now.pending != null) {
+      now.pending.cancel();
     }
     now.pending =
         ControlRequests.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});

@@ -88,8 +88,8 @@ final class RebalancePlanner {
   }
 
   /**
-   * Whether another move may start. A move that waits for a dead node, for a leader, or for room on
-   * a disk, copies nothing, and is not counted.
+   * Whether another move may start. A move that waits for a dead node, for a leader, for the token
+   * store, or for room on a disk, copies nothing, and is not counted.
    */
   private boolean mayMove() {
     return IntStream.range(0, draft.groups().size())
@@ -105,7 +105,10 @@ final class RebalancePlanner {
   }
 
   private boolean isCopying(GroupInfo group) {
-    return group.getMoving() && hasMajority(group) && areUp(group.getWantedList());
+    return group.getMoving()
+        && !group.getAwaitsStore()
+        && hasMajority(group)
+        && areUp(group.getWantedList());
   }
 
   private boolean areUp(List<String> nodes) {

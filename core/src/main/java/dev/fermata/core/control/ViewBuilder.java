@@ -448,6 +448,7 @@ final class ViewBuilder {
             .addAllReplicas(replicas)
             .addAllJoining(joining)
             .setMoving(true)
+            .clearAwaitsStore()
             .setSince(version));
   }
 
@@ -456,7 +457,9 @@ final class ViewBuilder {
     if (group.getSince() != moved.getSince()) {
       return;
     }
-    if (group.getMoving()) {
+    if (moved.getAwaitsStore()) {
+      next.setGroups(moved.getGroup(), group.toBuilder().setAwaitsStore(group.getMoving()));
+    } else if (group.getMoving()) {
       var arrived = group.toBuilder();
       group.getAbsenteesMap().keySet().stream()
           .filter(node -> !group.getWantedList().contains(node))
@@ -468,6 +471,7 @@ final class ViewBuilder {
               .addAllReplicas(group.getWantedList())
               .clearJoining()
               .setMoving(false)
+              .clearAwaitsStore()
               .setArrivalIndex(moved.getArrivalIndex())
               .setSince(version));
     } else if (moved.getArrivalIndex() > 0 && moved.getReplacedIndex() == group.getArrivalIndex()) {

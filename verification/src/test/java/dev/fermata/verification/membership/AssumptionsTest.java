@@ -14,6 +14,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.memory.MemoryObjects;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.Assumption;
@@ -46,6 +47,10 @@ class AssumptionsTest {
   @Test
   @Assumption(that = "Only a minority of disks is lost", failsWith = STALE)
   void anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs() {
+    formerMembersReturn(() -> {});
+  }
+
+  private void formerMembersReturn(Runnable afterTheMoves) {
     var oldN1 = copyOf("n1");
     var oldN2 = copyOf("n2");
     fleet.kill("n3");
@@ -56,6 +61,7 @@ class AssumptionsTest {
           leaver + " is empty", () -> fleet.drain(leaver).equals(new Outcome.Done<>(0)));
     }
     put("n1");
+    afterTheMoves.run();
 
     fleet.cutOff.addAll(Set.of("n4", "n5"));
     rebootOn("n1", oldN1);
@@ -70,6 +76,30 @@ class AssumptionsTest {
   void norDoesItWithATokenStore() {
     fleet = Fleet.withTokenStore(3, 1);
     anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs();
+  }
+
+  @Test
+  void norIfTheStoreWasSetAfterTheMoves() {
+    formerMembersReturn(
+        () -> {
+          useAnEmptyStore();
+          for (var node : List.of("n1", "n4", "n5")) {
+            fleet.kill(node);
+            fleet.start(node);
+            fleet.scheduler.runFor(5_000);
+          }
+        });
+  }
+
+  @Test
+  @KnownBug(number = 1523, failsWith = STALE)
+  void norIfTheyFindABareMountPoint() {
+    fleet = Fleet.withTokenStore(3, 1);
+    formerMembersReturn(this::useAnEmptyStore);
+  }
+
+  private void useAnEmptyStore() {
+    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
   }
 
   /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */

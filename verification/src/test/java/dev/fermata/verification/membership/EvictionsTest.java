@@ -121,6 +121,27 @@ class EvictionsTest {
     loseAllWhoSawAStop(withTokenStore(3));
   }
 
+  @Test
+  void allShardsAreRebuiltWhileTheTokenStoreIsAway() {
+    var fleet = Fleet.withTokenStore(3, 12);
+    fleet.tokenStore.setConditions(1, 1);
+    fleet.kill("n3");
+    fleet.add("n4");
+    fleet.scheduler.runFor(60_000);
+
+    var voters = new ArrayList<List<String>>();
+    for (int group = 0; group < fleet.view().getGroupsCount(); group++) {
+      for (int lane = 0; lane < 2; lane++) {
+        var log = fleet.node("n1").lane(lane).router().replicaHere(group);
+        Stream.ofNullable(log).forEach(it -> voters.add(it.report().voters()));
+      }
+    }
+    assertThat(voters).hasSize(13).allMatch(it -> it.contains("n4"));
+
+    fleet.tokenStore.setConditions(1, 0);
+    fleet.awaitThat("n3 has left", () -> Views.groupsOn(fleet.view(), "n3").isEmpty());
+  }
+
   private static void loseAllWhoSawAStop(Fleet fleet) {
     var load = new Load(fleet);
     fleet.kill("n3");
