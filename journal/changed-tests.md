@@ -942,6 +942,8 @@ the slower case of `SlowSendersTest` (1320), and a timer that is under 10 s late
 They cannot tell that from `LastMoveTest.theyAlsoWaitIfTheyAreCutOffFromTheStore`, where it loses a write ([bug 1255](bugs/1255-store-knows-no-members.md)).
 In both tests the store now answers one kind of request, for a group's last move, and only once a status has asked for that. Tokens, proxies and verdicts stay out of reach. **Weaker on progress.**
 
+`EvictionTest.thatIncludesAVoterThatHadBeenDropped` had a failing store cause the drop, which was [bug 1681](bugs/1681-voter-dropped-in-vain.md). It now removes the voter itself, with the same assertions.
+
 ## With the fixes of children, late posts and values
 
 | Test | The change |

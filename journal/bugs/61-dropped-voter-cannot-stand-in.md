@@ -61,7 +61,7 @@ Another reviewer let a dropped voter return on its own, an old or an empty disk,
 
 A group of three then drops nobody. Its log names the two that are left as [survivors](../evictions.md#five-that-have-lost-a-zone), and the first candidate that is stuck gets the store's verdict.
 If that upholds the naming, the two are unanimous by themselves, as a group of two is. If it voids it, either goes on with the third. So step 2 of the first history leaves a trace.
-Every new leader names them anew, since a candidate that lost may have used the verdict up. If the store fails when the naming is due, the voter is dropped as before. So is one whose replacement has caught up, for the moment of that one's admission.
+Every new leader names them anew, since a candidate that lost may have used the verdict up. A voter is dropped only if its replacement has caught up, for the moment of that one's admission.
 
 The first version had two holes, [1250](1250-proxy-for-one-of-two-survivors.md) and [1251](1251-absentee-leads.md).
 

@@ -207,6 +207,13 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void repeatLastMove() {
+    if (host.tokenStore() != null) {
+      confirmMove(() -> {});
+    }
+  }
+
+  @Override
   public void noteDown(String voter) {
     changeMembers(membershipChanger -> membershipChanger.noteDown(voter));
   }

@@ -376,11 +376,11 @@ final class MembershipChanger {
         || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
   }
 
-  /** Serves where no survivors can be named. Unlike an absentee, the dropped cannot stand in. */
+  /** Serves where there is no token store. Unlike an absentee, the dropped cannot stand in. */
   private Optional<Step> dropAbsentVoter() {
     String voter = absent;
     if (voter == null
-        || guard.quorums.verdicts.areAvailable()
+        || host.tokenStore() != null
         || host.now() < restoringUntil
         || target.size() != 3
         || engine.voters().size() != 3

@@ -25,7 +25,6 @@ final class Verdicts {
   private boolean warned;
   private OptionalLong registered = OptionalLong.empty();
   private long registersAt;
-  private boolean refusesNamings;
 
   Verdicts(Host host, int group) {
     this.host = host;
@@ -34,11 +33,6 @@ final class Verdicts {
 
   @Nullable Verdict on(Survivors naming) {
     return known.get(naming.getId());
-  }
-
-  /** Whether there is a store, and it did not fail when it was last asked to register a naming. */
-  boolean areAvailable() {
-    return host.tokenStore() != null && !refusesNamings;
   }
 
   /** Whether the store has not answered the last request for a verdict. */
@@ -60,11 +54,9 @@ final class Verdicts {
           () -> {
             registered = OptionalLong.of(id);
             registersAt = 0;
-            refusesNamings = false;
           },
           _ -> {
             registersAt = host.now() + host.timings.raft().leaderTimeoutMillis;
-            refusesNamings = true;
           });
     }
     return taken;

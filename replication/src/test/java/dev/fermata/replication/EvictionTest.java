@@ -102,6 +102,9 @@ class EvictionTest {
     s = Script.withStore(3);
     s.stopCleanly(s.c);
     s.store.reachable = onlyLeftOut;
+    if (!onlyLeftOut) {
+      s.a.hashMachine.log.moveTo(Script.names("AB")); // As it was dropped before the store was set.
+    }
     s.dropAbsent(s.a, s.c);
     assertThat(s.a.report().voters()).hasSize(onlyLeftOut ? 3 : 2);
     s.store.reachable = true;

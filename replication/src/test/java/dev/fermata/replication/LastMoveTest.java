@@ -114,4 +114,16 @@ class LastMoveTest {
   private String reasons() {
     return List.of(s.a, s.b, s.c).toString();
   }
+
+  /** A pair would need the store too, so a drop would only keep the third from standing in. */
+  @Test
+  void noVoterIsDroppedWhileTheStoreIsAway() {
+    s.addStore();
+    s.store.reachable = false;
+    s.c.stop(MemoryDisk::crash);
+    s.dropAbsent(s.a, s.c);
+    cutPowerOf("B");
+    s.c.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
 }

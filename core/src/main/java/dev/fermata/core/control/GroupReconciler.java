@@ -143,8 +143,7 @@ public final class GroupReconciler {
       return;
     }
     if (now.ticks++ == 0 && Views.hasEverMoved(info)) {
-      log.confirmMove(
-          () -> {}); // The store may have been set since, or an earlier release moved it.
+      log.repeatLastMove();
     }
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);

@@ -156,6 +156,9 @@ public interface Log<C, R> {
     confirm(confirmed);
   }
 
+  /** On the leader: tells the token store of the last move, which may be from before it was set. */
+  default void repeatLastMove() {}
+
   /**
    * On the leader, again and again while the view has a voter as down. With a token store, a bare
    * majority of three or five becomes the survivors, of which one can then reboot.
