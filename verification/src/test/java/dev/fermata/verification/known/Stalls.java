@@ -62,6 +62,16 @@ final class Stalls {
   }
 
   @Workflow
+  static void awaitsSeat(Flow flow, Amount seat) {
+    flow.take(SEATS.where(Amount::value, seat.value()));
+  }
+
+  @Workflow
+  static void freesSeat(Flow flow, Amount seat) {
+    flow.put(SEATS, seat);
+  }
+
+  @Workflow
   static String reservesOne(Flow flow, Amount unused) {
     return flow.reserve(SEATS, 1, Duration.ofHours(1)).outcome().name();
   }
