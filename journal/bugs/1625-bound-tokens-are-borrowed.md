@@ -6,13 +6,15 @@
 
 **Cause.** A node borrows again after a 401 to its own token, since that is how a server that allows one token looks. The retry counted any token as new.
 
-**Fix.** Until a borrowed token has worked, its 401 does not use up the retry.
+**Fix.** If the service has rejected all tokens that a node has borrowed, a retry gets the node's own. If it gets a borrowed one before any has worked, that 401 does not use it up.
+
+The first fix had only the second rule. A call that always gets 401 was then sent three times, and `WireMockIT` failed.
 
 **What is left.** A once call that carries such a token is `REFUSED`. Before a 401, a server that binds tokens looks just like one that allows only one. The first refuses a call if nodes share a token, and the second if they do not.
 Sending a once call again after a 401 would cure both, but it is never sent twice.
 
-**Test.** `SingleTokenServerTest.noBorrowedTokenUsesUpTheRetryUntilOneHasWorked`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
+**Test.** `SingleTokenServerTest.aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
 
-**Cost.** Such a keyed call is sent three times.
+**Cost.** A keyed call whose retry comes to a node with no token yet may be sent three times.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

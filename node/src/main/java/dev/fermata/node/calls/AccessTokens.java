@@ -71,6 +71,7 @@ final class AccessTokens {
   private boolean mayBorrow = true;
 
   private boolean borrowingHasWorked;
+  private boolean borrowingHasFailed;
 
   AccessTokens(OAuthClient client, Loop clock) {
     this.client = client;
@@ -218,10 +219,12 @@ final class AccessTokens {
 
   /**
    * For a call whose token was rejected, perhaps on another node. The retries of many calls share
-   * one new token.
+   * one new token. That is this node's own, if the service has rejected all that it has borrowed.
    */
   synchronized void replaceUnlessJustDone() {
-    if (token != null && clock.millis() >= newUntil) {
+    boolean mayBeBound = borrowingHasFailed && !borrowingHasWorked;
+    mayBorrow &= !mayBeBound;
+    if (token != null && (clock.millis() >= newUntil || (mayBeBound && isBorrowed))) {
       drop();
     }
   }
@@ -233,6 +236,7 @@ final class AccessTokens {
   private synchronized void dropIfCurrent(String used) {
     if (used.equals(token)) {
       mayBorrow = !isBorrowed || borrowingHasWorked;
+      borrowingHasFailed |= isBorrowed;
       drop();
     }
   }

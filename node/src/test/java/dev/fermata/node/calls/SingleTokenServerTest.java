@@ -32,6 +32,7 @@ class SingleTokenServerTest {
   @AutoClose private final Vertx vertx = Vertx.vertx();
   private final AtomicInteger issued = new AtomicInteger();
 
+  private final AtomicInteger loans = new AtomicInteger();
   @TempDir private Path folder;
   private volatile boolean isBoundElsewhere;
   private String url = "";
@@ -110,7 +111,7 @@ class SingleTokenServerTest {
    * To the borrower, a token that is bound to the keeper's address looks like one that has ended.
    */
   @Test
-  void noBorrowedTokenUsesUpTheRetryUntilOneHasWorked() {
+  void aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected() {
     var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
     var other = borrowerFrom(keeper, credentials);
     isBoundElsewhere = true;
@@ -120,10 +121,9 @@ class SingleTokenServerTest {
     issued.incrementAndGet();
     assertThat(Stream.of(other, keeper).map(this::statusAt)).containsOnly(401);
 
-    isBoundElsewhere = true;
-    assertThat(retryAt(other)).matches(it -> it instanceof Broken broken && broken.unsent());
-    isBoundElsewhere = false;
+    loans.set(0);
     assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
+    assertThat(loans).hasValue(0);
   }
 
   @Test
@@ -146,6 +146,7 @@ class SingleTokenServerTest {
                           request,
                           bytes -> {
                             assertThat(bytes.toStringUtf8()).doesNotContain("access_token");
+                            loans.incrementAndGet();
                             then.accept(bytes);
                           }));
           return Lender.NONE;
