@@ -11,3 +11,8 @@
 **Test.** `WokenCrowdTest.aTimerOfAnotherNamespacePassesThem`. The simulation checks no fairness.
 
 **Cost.** The keys of a crowd of over 4,096 timers are read twice.
+
+## A first version
+
+It passed a crowd as soon as that came within the horizon, and `SleepersTest` failed: 20,556 reads, where under 10,000 are allowed before the crowd is due.
+The cursor now passes a crowd only once it is due. So a timer just behind one waits for that scan, but not for the crowd's timeouts.

@@ -146,6 +146,11 @@ final class TimerQueue implements LeaderTask {
   }
 
   private void readSlice() {
+    // Nothing behind a crowd is due before the crowd is, so the cursor need not pass it sooner.
+    if (!passed.isEmpty() && cursor.time() > homeLog.now()) {
+      slices.next(this::readSlice);
+      return;
+    }
     var page = workflows.due(cursor, horizon, SLICE);
     long bytes = 0;
     for (var entry : page) {
