@@ -1014,3 +1014,15 @@ The same model read each diff that removes a line of a test, or marks one.
 | The test of bug 1001 | Right. Its old history could not be met, and the new one can |
 | `OtherWaitsTest`, `Managers`, the twin in `OpenStallsTest`, and `later-input-overtakes-a-tuple` | As strict. The old cases stand |
 | New marks for bugs 1403, 1460, 1492, 1580 and 1625 | All are on new tests |
+
+## A further reading
+
+By a model that wrote none of them, from the diffs alone.
+
+| Test | The change | Verdict |
+| --- | --- | --- |
+| `OddServicesTest`, the order of bodies | It judges each connection by itself | As strict on that order, but it now accepts a second connection |
+| `EvictionTest`, a dropped voter | An explicit move drops the voter | As strict. The automatic drop was removed on purpose |
+| `SingleTokenServerTest` | The first retry must get 200, with no loan | Stricter there. **Looser in coverage:** no case has a retry at a node that has no token yet |
+| `Repeats.java` | It subtracts the stub's lag | **Looser,** for a sound reason, but with no cap |
+| `booking-forgeries.mjs`, `BackupClient.java`, `TicketWatch.java` | More forgeries, blank lines, and an excuse removed | As strict, or stricter |

@@ -328,11 +328,17 @@ class ConsumerDeedsTest {
 
   /** The state is written as before format 10, with a short hash of the key and no more. */
   @ParameterizedTest
-  @ValueSource(strings = {"", "c#second"})
-  void aRetryThatAnEarlierReleaseHasListedOrStartedKnowsItsOnceDeed(String started) {
-    bank.respond(200, 400);
+  @CsvSource({
+    "'', wire, wire, 200, 400",
+    "c#second, wire, wire, 200, 400",
+    "'', chargeOrWithdraw, charge, 202, 200",
+    "c#second, chargeOrWithdraw, charge, 202, 200"
+  })
+  void aRetryThatAnEarlierReleaseHasListedOrStartedRepeatsNoOnceOrWithdrawnDeed(
+      String started, String type, String deed, int status, int nextStatus) {
+    bank.respond(status, nextStatus);
     cluster.latencyMillis = 10_000;
-    consume("wire");
+    consume(type);
     bank.setPaused("c", true);
     cluster.pass(ofMinutes(1));
 
@@ -365,12 +371,12 @@ class ConsumerDeedsTest {
               .setSeries(cluster.arrivals.getFirst().post().workflow())
               .setSentKeys(sent)
               .build();
-      cluster.<Status>done(then -> client.startRun("c", started, "wire", job, take, run, then));
+      cluster.<Status>done(then -> client.startRun("c", started, type, job, take, run, then));
     }
     bank.setPaused("c", false);
     cluster.pass(ofMinutes(1));
 
-    assertThat(operations()).containsOnlyOnce("wire");
+    assertThat(operations()).containsOnlyOnce(deed);
     assertThat(bank.paused().getPaused().getReason()).isEqualTo("already-sent");
   }
 

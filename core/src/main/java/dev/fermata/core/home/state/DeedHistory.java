@@ -72,7 +72,10 @@ public final class DeedHistory {
       var _ = add(deed, key);
     } else if (isEarlier(index) && sent.getBinding()) {
       repeat(index);
-      known = known.madeBefore(sent.getKeys(index).getWithdrawn());
+      var listed = sent.getKeys(index);
+      // A key from before format 10 has no digest, and does not say if `onCancel` was told.
+      boolean mayBeCancelled = listed.getDigest() == 0 && !deed.getOnCancel().isEmpty();
+      known = known.madeBefore(listed.getWithdrawn() || mayBeCancelled);
     } else if (first != 0 && sent.getBinding()) {
       known = known.madeBefore(false); // By another call of this attempt, under a business key.
     }

@@ -103,7 +103,7 @@ public final class Withholding {
       case OUT_OF_TURN -> "its workflow owes a deed of an earlier attempt at its tuple";
       case ALREADY_SENT ->
           "an earlier attempt at its tuple has sent it"
-              + (past.state().getWithdrawnBefore() ? ", and then withdrawn it" : "");
+              + (past.state().getWithdrawnBefore() ? ", and may have withdrawn it" : "");
       case KEY_EXPIRED ->
           "it may have arrived at %s, and its service may have forgotten its key since"
               .formatted(Instant.ofEpochMilli(past.firstWallMillis()));
