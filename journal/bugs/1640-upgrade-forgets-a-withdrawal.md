@@ -14,4 +14,4 @@
 
 **Still open, with no test.** A 410 to a late post withdraws a deed too, and the list shows that no better. The row `'', chargeOrLinger, charge, 202, 200` shows it in the same test.
 We built the fix: pause for every key without a digest. That row then passed. But `OldAttemptsIT` had to resume a tuple that had gone on by itself, and `OldReleasesIT` did not end within the 100 s that we gave it.
-We did not learn why, and took the narrow fix.
+We took that for a hang, and kept the narrow fix. It was a wrong guess: that class needs about 190 s. So the whole fix is still to be tested.
