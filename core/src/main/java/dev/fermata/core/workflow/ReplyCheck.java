@@ -108,11 +108,12 @@ final class ReplyCheck {
     return add(line);
   }
 
-  /** What a wait takes in place of its timeout is a reply, whatever its pattern names. */
+  /** After any output, what a wait takes in place of its timeout is a reply, whatever it names. */
   private boolean undoesATimeout(Line earlier, Line line) {
+    boolean takes = line.getPicksList().stream().anyMatch(it -> it.getTaken() > 0);
     return earlier.getTurnedFalse()
         && earlier.getAlternative() == 0
-        && (old.isReply(line) || line.getPicksList().stream().anyMatch(it -> it.getTaken() > 0));
+        && (old.isReply(line) || (takes && line.getOutputs() != 0));
   }
 
   /** A rewind goes only to the first match that has turned false, and later ones may have too. */
