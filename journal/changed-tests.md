@@ -1026,3 +1026,4 @@ By a model that wrote none of them, from the diffs alone.
 | `SingleTokenServerTest` | The first retry must get 200, with no loan | Stricter there. **Looser in coverage:** no case has a retry at a node that has no token yet |
 | `Repeats.java` | It subtracts the stub's lag | **Looser,** for a sound reason, but with no cap |
 | `booking-forgeries.mjs`, `BackupClient.java`, `TicketWatch.java` | More forgeries, blank lines, and an excuse removed | As strict, or stricter |
+| `OldAttemptsIT`, for [1640](bugs/1640-upgrade-forgets-a-withdrawal.md) | The tuple with a keyed deed must pause as `already-sent`, and is paid once after a resume | Stricter on safety. **Looser on progress:** it went on by itself, but the old release did not store whether that is safe |

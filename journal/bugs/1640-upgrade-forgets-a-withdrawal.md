@@ -6,12 +6,11 @@
 
 **Cause.** That release lists an attempt's keys, but not which of them were withdrawn. The missing field was read as "not withdrawn".
 
-**Fix.** If the call has `onCancel`, such a key counts as one that may have been withdrawn. The attempt pauses as `already-sent` before it sends it.
+**Fix.** Each such key counts as one that may have been withdrawn, by a notice or by a 410. The attempt pauses as `already-sent` before it sends it.
 
-**Test.** Two rows of `ConsumerDeedsTest`, which failed without the fix. The simulation runs no earlier release.
+**Test.** Four rows of `ConsumerDeedsTest`, which failed without the fix, and `OldAttemptsIT`. The simulation runs no earlier release.
 
-**Cost.** Such a tuple needs a resume in each later attempt that repeats the deed.
+**Cost.** A tuple whose attempts had made a keyed deed before the upgrade needs a resume in each later attempt that repeats the deed.
 
-**Still open, with no test.** A 410 to a late post withdraws a deed too, and the list shows that no better. The row `'', chargeOrLinger, charge, 202, 200` shows it in the same test.
-We built the fix: pause for every key without a digest. That row then passed. But `OldAttemptsIT` had to resume a tuple that had gone on by itself, and `OldReleasesIT` did not end within the 100 s that we gave it.
-We took that for a hang, and kept the narrow fix. It was a wrong guess: that class needs about 190 s. So the whole fix is still to be tested.
+**Wrong guesses.** The first fix covered only calls with `onCancel`. We had built the whole one, and dropped it since `OldReleasesIT` did not end in 100 s. That class always needs about 200 s.
+A draft also gave a late post under such a key 410, in place of 409. But an attempt that the old release had started may be repeating the key already, so the service must keep its result.

@@ -58,18 +58,19 @@ class OldAttemptsIT {
   private void expectThemToGoOn(Client client, JsonNode facts) {
     facts.get("tokens").forEach(token -> client.reply(token.asText(), Map.of("yes", true)));
     Await.require(
-        "all that is safe", () -> jobs(client).size() == 3 && withheld(client).size() == 2);
+        "all that is safe", () -> jobs(client).size() == 4 && withheld(client).size() == 3);
 
-    assertThat(jobs(client)).containsExactlyInAnyOrder("failed-once", "before-once", "paused");
-    assertThat(payments)
-        .containsExactly(new Payment("failed-keyed", facts.at("/keys/failed-keyed").asText()));
+    assertThat(jobs(client))
+        .containsExactlyInAnyOrder("failed-keyed", "failed-once", "before-once", "paused");
+    assertThat(payments).isEmpty();
 
+    // That release did not store whether it had withdrawn this key.
+    var keyed = facts.at("/keys/failed-keyed").asText();
+    client.admin().resume(withholding(client, keyed));
     client.admin().resume(facts.at("/workflows/paused").asText());
     for (var job : List.of("failed-once", "before-once")) {
       var key = facts.get("keys").get(job).asText();
-      var run =
-          withheld(client).stream().filter(it -> it.paused().detail().contains(key)).findFirst();
-      var id = run.orElseThrow().id();
+      var id = withholding(client, key);
       fermata("answer", id, "{\"yes\": true}", "--call", key, "--cluster", URL).succeeds();
       client.admin().resume(id);
     }
@@ -77,7 +78,7 @@ class OldAttemptsIT {
     Await.require("later times", () -> committed(client, "often") > 1);
 
     assertThat(jobs(client)).isEmpty();
-    assertThat(payments).hasSize(1);
+    assertThat(payments).containsExactly(new Payment("failed-keyed", keyed));
     assertThat(client.status(facts.at("/workflows/scheduled").asText()).committed()).isTrue();
   }
 
@@ -90,6 +91,12 @@ class OldAttemptsIT {
         .map(it -> client.status(it.id()))
         .filter(it -> it.paused() != null && it.paused().reason().equals("already-sent"))
         .toList();
+  }
+
+  private static String withholding(Client client, String key) {
+    var run =
+        withheld(client).stream().filter(it -> it.paused().detail().contains(key)).findFirst();
+    return run.orElseThrow().id();
   }
 
   private static long committed(Client client, String trigger) {

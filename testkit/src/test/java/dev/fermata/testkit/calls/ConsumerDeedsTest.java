@@ -332,7 +332,9 @@ class ConsumerDeedsTest {
     "'', wire, wire, 200, 400",
     "c#second, wire, wire, 200, 400",
     "'', chargeOrWithdraw, charge, 202, 200",
-    "c#second, chargeOrWithdraw, charge, 202, 200"
+    "c#second, chargeOrWithdraw, charge, 202, 200",
+    "'', chargeOrLinger, charge, 202, 200",
+    "c#second, chargeOrLinger, charge, 202, 200"
   })
   void aRetryThatAnEarlierReleaseHasListedOrStartedRepeatsNoOnceOrWithdrawnDeed(
       String started, String type, String deed, int status, int nextStatus) {

@@ -73,9 +73,8 @@ public final class DeedHistory {
     } else if (isEarlier(index) && sent.getBinding()) {
       repeat(index);
       var listed = sent.getKeys(index);
-      // A key from before format 10 has no digest, and does not say if `onCancel` was told.
-      boolean mayBeCancelled = listed.getDigest() == 0 && !deed.getOnCancel().isEmpty();
-      known = known.madeBefore(listed.getWithdrawn() || mayBeCancelled);
+      // A key from before format 10 has no digest, and does not say whether it was withdrawn.
+      known = known.madeBefore(listed.getWithdrawn() || listed.getDigest() == 0);
     } else if (first != 0 && sent.getBinding()) {
       known = known.madeBefore(false); // By another call of this attempt, under a business key.
     }
