@@ -16,6 +16,8 @@ import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.annotation.BeanFactoryAnnotationUtils;
 import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.beans.factory.config.ConfigurableBeanFactory;
+import org.springframework.beans.factory.config.EmbeddedValueResolver;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.core.annotation.MergedAnnotations.SearchStrategy;
@@ -72,9 +74,11 @@ final class Declarations {
           "is a participant, which runs just once in its transaction and on its thread. Remove @"
               + ClassUtils.getShortName(unfit));
     }
-    var annotated =
-        new AnnotationTransactionAttributeSource(false)
-            .getTransactionAttribute(handler.method(), handler.type());
+    var annotations = new AnnotationTransactionAttributeSource(false);
+    if (beans instanceof ConfigurableBeanFactory factory) {
+      annotations.setEmbeddedValueResolver(new EmbeddedValueResolver(factory));
+    }
+    var annotated = annotations.getTransactionAttribute(handler.method(), handler.type());
     var declared = annotated == null ? new DefaultTransactionAttribute() : annotated;
     Operations.require(
         JOINING.contains(declared.getPropagationBehavior()),

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.core.MethodIntrospector;
@@ -38,6 +39,12 @@ final class Operations {
    * @param bean is asked at each call, so that beans are made in their usual order and scope
    */
   record Handler(Supplier<Object> bean, Class<?> type, Method method, Type request, Step step) {
+    /** The same on this bean, whose class may declare more than its definition's type does. */
+    Handler on(Object made) {
+      return new Handler(
+          () -> made, AopProxyUtils.ultimateTargetClass(made), method, request, step);
+    }
+
     /** Calls it through the bean's proxy, if it has one. */
     @Nullable Object invoke(Object body, ServiceCall call, @Nullable Connection connection) {
       var target = bean.get();

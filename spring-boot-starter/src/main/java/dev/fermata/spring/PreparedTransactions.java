@@ -4,15 +4,16 @@ import dev.fermata.spring.Operations.Handler;
 import dev.fermata.spring.Votes.State;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
+import org.springframework.aop.scope.ScopedObject;
 import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.core.MethodClassKey;
 import org.springframework.transaction.TransactionSystemException;
 
 /**
@@ -43,9 +44,11 @@ final class PreparedTransactions {
   /** A crowd of prepares gets only half of the reserved connections. */
   private final Semaphore asking = new Semaphore(ReservedConnections.POOL_SIZE / 2, true);
 
+  private final DataSource source;
   private final ReservedConnections reserved;
   private final FermataProperties.Participants settings;
-  private final Map<Handler, Declarations.Wanted> declared = new HashMap<>();
+  private final ListableBeanFactory beans;
+  private final Map<MethodClassKey, Declarations.Wanted> declared = new ConcurrentHashMap<>();
 
   /** Prepares that wait for one row must leave connections for the rest of the application. */
   private final Semaphore preparing;
@@ -61,9 +64,9 @@ final class PreparedTransactions {
     } else if (settings.retention().toDays() < 1) {
       throw new IllegalArgumentException("fermata.participants.retention must be at least 1d.");
     }
-    for (var participant : participants) {
-      declared.put(participant, Declarations.of(participant, source, beans));
-    }
+    this.source = source;
+    this.beans = beans;
+    participants.forEach(this::declarationsOf);
     this.settings = settings;
     preparing = new Semaphore(settings.maxConcurrent(), true);
     reserved = ReservedConnections.beside(source, beans);
@@ -80,9 +83,10 @@ final class PreparedTransactions {
       throw new BusyException("Others are preparing.");
     }
     try {
-      new PreparingManager(Objects.requireNonNull(declared.get(participant)), call, found.place)
-          .prepare(
-              settings.lockTimeout(), connection -> participant.invoke(request, call, connection));
+      var bean = participant.bean().get();
+      var actual = participant.on(bean instanceof ScopedObject it ? it.getTargetObject() : bean);
+      var manager = new PreparingManager(declarationsOf(actual), call, found.place);
+      new PreparingAdvice(manager, settings.lockTimeout()).around(actual, request, call);
     } catch (RuntimeException e) {
       throw explained(e);
     } finally {
@@ -100,6 +104,12 @@ final class PreparedTransactions {
 
   void close() {
     reserved.onClose().run();
+  }
+
+  private Declarations.Wanted declarationsOf(Handler participant) {
+    return declared.computeIfAbsent(
+        new MethodClassKey(participant.method(), participant.type()),
+        key -> Declarations.of(participant, source, beans));
   }
 
   private void end(ServiceCall call, State wanted) {

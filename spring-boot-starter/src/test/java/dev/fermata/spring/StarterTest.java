@@ -83,6 +83,8 @@ class StarterTest {
         case "spring" -> throw new ResponseStatusException(HttpStatus.CONFLICT, "taken");
         case "annotated" -> throw new Closed();
         case "null" -> null;
+        case "cut-no" -> throw new CallRefusedException(402, "no funds \ud83d");
+        case "cut-yes" -> new Receipt(null, "\ud83d", "");
         default -> throw new IllegalStateException("password=hunter2");
       };
     }
@@ -147,6 +149,8 @@ class StarterTest {
     "refused,   402, no funds",
     "spring,    409, taken",
     "annotated, 410, closed",
+    "cut-no,    402, no funds",
+    "cut-yes,   500, Exception",
     "null,      500, NullPointerException",
     "bug,       500, IllegalStateException"
   })

@@ -38,7 +38,7 @@ class Managers {
       var office =
           definition instanceof TransactionAttribute it && !it.getLabels().isEmpty()
               ? it.getLabels().iterator().next()
-              : home;
+              : Objects.requireNonNullElse(Branches.OFFICE.get(), home);
       new JdbcTemplate(obtainDataSource())
           .queryForList("select set_config('app.office', ?, true)", office);
       if (office.equals("teller")) {
@@ -99,6 +99,12 @@ class Managers {
   @FermataParticipant
   @Transactional(label = "west")
   void labelled(Debit debit) {
+    named(debit);
+  }
+
+  @FermataParticipant
+  @Transactional(label = "${ledger.office:central}")
+  void configured(Debit debit) {
     named(debit);
   }
 

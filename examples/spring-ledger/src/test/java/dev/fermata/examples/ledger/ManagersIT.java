@@ -35,6 +35,10 @@ class ManagersIT {
     "customized, clerk, ann",
     "named, named, south",
     "labelled, labelled, west",
+    "configured, configured, central",
+    "hidden, hidden, south",
+    "advised, advised, east",
+    "advisedPlainly, advisedPlainly, east",
     "confined, confined, teller",
     "abroad, abroad, repeatable read",
     "supporting, supporting, read committed",
@@ -50,6 +54,13 @@ class ManagersIT {
   @Test
   void aTransactionThatAListenerRollsBackGetsNoYes() throws Exception {
     assertThat(site.step("reading", "unwanted").body()).contains("was rolled back");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hiddenAlone, alone", "advisedPlainly, swallowed"})
+  void whatAnInterfaceOrAdviceHidesGetsNoYes(String method, String account) throws Exception {
+    assertThat(site.step(method, account).statusCode()).isEqualTo(500);
+    assertThat(site.count("entries where account = ?", account)).isZero();
   }
 
   @Test
