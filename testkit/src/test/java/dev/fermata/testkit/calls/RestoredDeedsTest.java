@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.migration.MigrationResult;
+import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Receipt;
@@ -18,10 +20,13 @@ import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.Program;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -284,6 +289,63 @@ class RestoredDeedsTest {
     bank.resume("w");
     bank.cluster.pass(ofSeconds(5));
     assertThat(operations()).contains("authorize", "void");
+  }
+
+  @Test
+  void aMigrationKeepsTheKeyOfSuchAVote() {
+    var key = restoreWithAPrepareOut("debit");
+    migrateTo(Program.pack(List.of(Cards.class)));
+    assertThat(operations()).isEmpty();
+
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.keys()).startsWith(key);
+    assertThat(operations()).containsExactly("authorize", "capture");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "atCommit"})
+  void oneThatTheNewCodeChangesIsReleasedOnlyAfterAPauseThatSaysSo(String verb, @TempDir Path dir) {
+    var versions = new Versions(dir);
+    var source =
+        """
+        import dev.fermata.api.*;
+        public class Desk {
+          record Sum(int cents) {}
+          record Order(String id, String how) {}
+          record Yes() {}
+          @Workflow static void run(Flow flow, Order order) {
+            flow.%s(Operation.of("bank", "authorize", Yes.class).prepares("capture", "void"), new Sum(%d));
+          }
+        }
+        """;
+    deploy(versions.compile(source.formatted(verb, 1)));
+    var key = restoreWithAPrepareOut("run");
+    migrateTo(versions.compile(source.formatted(verb, 2)));
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(bank.keys()).isSubsetOf(key);
+    assertThat(bank.paused().getPaused().getDetail()).contains("no longer wants that");
+
+    bank.resume("w");
+    bank.cluster.pass(ofSeconds(5));
+    assertThat(operations()).containsOnly("authorize", "void", "capture");
+  }
+
+  private void deploy(ByteString jar) {
+    var services = Map.of("bank", "http://bank");
+    bank.cluster.<Admin.Deployed>done(
+        then -> bank.cluster.lane().admin().deploy(jar, services, then));
+  }
+
+  private void migrateTo(ByteString jar) {
+    deploy(jar);
+    var migrator = bank.cluster.lane().migrator();
+    var options = new Migrator.Options(false, false);
+    List<MigrationResult> results =
+        bank.cluster.done(then -> migrator.migrate(List.of("w"), options, then));
+    assertThat(results.getFirst().kind()).isEqualTo(MigrationResult.Kind.MIGRATED);
+    bank.cluster.pass(ofSeconds(5));
   }
 
   /** Returns its key. */

@@ -132,7 +132,7 @@ final class Versions {
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, services, then));
   }
 
-  private ByteString compile(String source) {
+  ByteString compile(String source) {
     try {
       var classes = Files.createTempDirectory(folder, "version");
       var file = Files.writeString(classes.resolve("Desk.java"), source).toString();

@@ -54,11 +54,25 @@ record CallMigration(CallTable table, long time) {
       var _ = table.enter(memo, time);
     }
     verdict.getFactsList().forEach(table::setFacts);
-    verdict.getDroppedCallsList().forEach(call -> giveUp(call, true));
-    verdict.getLeftQuestionsList().forEach(call -> giveUp(call, false));
+    verdict.getDroppedCallsList().forEach(call -> leaveOut(call, true));
+    verdict.getLeftQuestionsList().forEach(call -> leaveOut(call, false));
     adopt(verdict.getAwaitedList());
     verdict.getDeclaredList().forEach(this::setAnswerType);
     verdict.getNewTermsList().forEach(this::setTerms);
+  }
+
+  /**
+   * A prepare that another cluster may have confirmed stays open, as if a rewind had cut it off. So
+   * the {@link Withholding} asks before the new run releases it.
+   */
+  private void leaveOut(ByteString call, boolean waives) {
+    var entry = table.find(call);
+    if (entry != null && entry.delivery != null && entry.delivery.mayBeConfirmed()) {
+      entry.waived |= waives;
+      table.changed(entry);
+    } else {
+      giveUp(call, waives);
+    }
   }
 
   /** If the call has no response, a program that needs it after all makes it again. */
