@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.home.state.DeedHistory;
+import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.schema.Extract;
+import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
@@ -17,6 +20,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -167,6 +171,44 @@ class ConsumerDeedsTest {
     assertThat(receipt.toString()).contains("GONE");
     assertThat(operations()).containsExactly("charge");
     assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
+  }
+
+  @Test
+  void norIsOneThatWasRefusedInDoubtBeforeThat410() {
+    bank.respond(502, 404, 200);
+    define("c", "refundOrLinger", "");
+    bank.put("first", "jobs", "{'id': 'o1'}", 1);
+    cluster.pass(ofSeconds(8));
+    var token = cluster.arrivals.getFirst().post().replyToken();
+    var answer = ByteString.copyFromUtf8("{\"ref\":\"paid\"}");
+    var client = cluster.lane().clientService();
+    var receipt = cluster.<Receipt>ask(then -> client.reply(token, 200, answer, then));
+    cluster.pass(ofMinutes(1));
+
+    assertThat(receipt.toString()).contains("GONE");
+    assertThat(operations()).containsExactly("refund", "refund");
+    assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
+  }
+
+  @Test
+  void aWithdrawalOutlastsAnAnswerByHand() {
+    bank.respond(202, 200);
+    consume("chargeOrWithdraw");
+    cluster.pass(ofMinutes(1));
+    var second = bank.paused();
+    var extract = Extract.newBuilder().setWorkflow(second.getWorkflow()).setForMigration(true);
+    var loop = cluster.scheduler.newLoop();
+    var exporter =
+        new HistoryExporter<Extracted>(cluster.lane().router(), loop, extract.build(), _ -> {});
+    Extracted whole = cluster.scheduler.await(60_000, exporter::fetch);
+    var token = new ReplyToken(second.getWorkflow(), whole.getHistory().getOpenCalls(0)).text();
+    var client = cluster.lane().clientService();
+    cluster.<Receipt>done(then -> client.answerByHand(token, 422, ByteString.EMPTY, then));
+    bank.resume(second.getWorkflow());
+    cluster.pass(ofMinutes(1));
+
+    assertThat(operations()).containsExactly("charge", "withdraw");
+    assertThat(bank.paused().getWorkflow()).isNotEqualTo(second.getWorkflow());
   }
 
   @Test

@@ -129,6 +129,16 @@ public final class Fulfilment {
   }
 
   @Workflow
+  public static void refundOrLinger(Flow flow, Job job) {
+    try {
+      flow.call(REFUND, job);
+    } catch (CallFailed e) {
+      flow.sleep(Duration.ofSeconds(10));
+      throw e;
+    }
+  }
+
+  @Workflow
   public static void chargeSlowly(Flow flow, Job job) {
     flow.call(CHARGE.keyLifetime(Duration.ofMinutes(job.id().equals("brief") ? 1 : 60)), job);
     flow.sleep(Duration.ofSeconds(20));

@@ -483,6 +483,8 @@ public final class CallTable {
     if (entry != null && (entry.isCancelled() || entry.hasTimedOut() || entry.isUsedUp())) {
       entry.answer = Answers.withdrawn(entry.answer());
       changed(entry);
+    }
+    if (entry != null) {
       withdrawFromLaterAttempts(entry);
     }
   }

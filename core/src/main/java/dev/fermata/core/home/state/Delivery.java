@@ -313,7 +313,7 @@ final class Delivery extends KeptIntent {
     if (past.isInDoubt() || (givenUp ? isOut : !refused)) {
       // A service that has said 202 is told by the 410 to its post, whenever that comes.
       boolean isTold = stage == Stage.ACCEPTED || (isOut && !intent.getOnCancel().isEmpty());
-      boolean withdrawn = givenUp && (past.state().getWithdrawnBefore() || isTold);
+      boolean withdrawn = past.state().getWithdrawnBefore() || (givenUp && isTold);
       deeds.mayHaveActed(intent, idempotencyKey(), past.firstWallMillis(), withdrawn);
     } else {
       deeds.didNothing(idempotencyKey());
