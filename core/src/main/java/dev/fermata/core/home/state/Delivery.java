@@ -537,18 +537,18 @@ final class Delivery extends KeptIntent {
 
   /**
    * Clears the intent of a closed call. The service and operation are kept if there are failed
-   * attempts to report, or if a late 202 may still need a cancellation notice or withdraw a shared
-   * key.
+   * attempts to report, if a late 202 may still need a cancellation notice, or if that or a late
+   * post may withdraw a shared key.
    */
   private void forgetIntent(boolean mayYetBeAccepted) {
     if (isPrepare()) {
       return;
     }
     storedRequest = null;
-    if (mayYetBeAccepted
-        && !(intent.getOnCancel().isEmpty() && intent.getIdempotencyKey().isEmpty())) {
+    boolean sharesKey = !intent.getIdempotencyKey().isEmpty();
+    if (mayYetBeAccepted && (sharesKey || !intent.getOnCancel().isEmpty())) {
       intent = intent.toBuilder().clearRequest().clearHttp().build();
-    } else if (past.failures() > 0 || isEnding()) {
+    } else if (past.failures() > 0 || isEnding() || (sharesKey && past.isInDoubt())) {
       intent = intent.toBuilder().clearRequest().clearHttp().clearOnCancel().build();
     } else {
       intent = Intent.getDefaultInstance();
