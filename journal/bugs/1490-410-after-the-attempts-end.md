@@ -9,7 +9,7 @@
 **Fix.** Such a post gets 409, which says to keep the result. A 410 is given only for a key that the next attempt will not send unasked.
 Pausing after every keyed timeout would have ended unattended retries. A 503 until the consumer is done would need the trigger's state for each post.
 
-**What is left.** A 202 from a lost sender may come after the end, and set off an `onCancel` notice that the next attempt does not see. No test shows that.
+**A wrong guess.** We feared that a 202 after the end could set off a notice that the next attempt does not see. By reading, it cannot: a closed call keeps its `onCancel` only if it was given up while out, and it is then listed as withdrawn.
 
 **Test.** `ConsumerDeedsTest.aPostGetsNo410IfTheNextAttemptMaySendItsKeyAgain`. The simulation does not compare 410s across attempts.
 
