@@ -20,7 +20,9 @@ If the tuple says "yes, at that price", the second run must not have it. If it s
 Both have the same bytecode, requests, tuples and times, up to names. So any rule does the same to both: it gives the wrong answer, or it pauses the backorder.
 
 A rule that pauses is possible. To miss no reply it must count every tuple that is younger than a changed output, whether or not the match had to wait, and that includes each balance and each restocked item.
-It would also need a position for a workflow's first call, which has none today. It has not been built.
+A fourth attempt built it for matches that wait. A start kept the position that it fetches anyway, and any younger tuple reached a wait only after the outputs that the outside had heard.
+That passed this bug's test. But about 20 existing cases failed, most of them in `RuleTest` and paused at a gate, and it paused the simulation's dossiers and an improvisation.
+It was left out because no time remained to judge each of those pauses and replace those tests, and not because it was shown to be wrong.
 A second model found the argument sound, and that it does not excuse the bug: where two histories look the same, a pause is right.
 
 **Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.
