@@ -121,6 +121,12 @@ final class OldLines {
     return waits.containsKey(wait);
   }
 
+  boolean hasATimerOf(long wait, long path) {
+    return stack.stream()
+        .anyMatch(
+            it -> it.getKind() == Line.Kind.TIMER && it.getWait() == wait && it.getPath() == path);
+  }
+
   /** How many committed copies of a tuple their matches take. */
   long copiesOf(long tuple) {
     return copies.getOrDefault(tuple, 0L);

@@ -32,6 +32,7 @@ final class ReplyCheck {
   private final OldLines old;
   private final Inputs inputs;
   private @Nullable Doubt doubt;
+  private boolean hasRefusedAWait;
 
   ReplyCheck(Interpreter interpreter) {
     this.interpreter = interpreter;
@@ -45,11 +46,39 @@ final class ReplyCheck {
     return doubt;
   }
 
+  /**
+   * Whether the refused input may wait, since the run only lacks the data of a match that it
+   * repeats. It is judged when that goes on. A new timeout cannot wait, as it may end the match.
+   */
+  boolean canPutOffTheDoubt() {
+    return !hasRefusedAWait
+        && !interpreter.ledger().isOnTrial()
+        && old.find(this::isBlockedAt) >= 0
+        && interpreter.calls().deliverable().first(this::isANewTimeout) == null;
+  }
+
+  private boolean isBlockedAt(Line line) {
+    var reader = line.getAlternative() > 0 && !old.isReply(line) ? inputs.waiterFor(line) : null;
+    return reader != null
+        && reader.blockedOn != null
+        && !reader.hasPassedOver
+        && inputs.repeats(line, reader);
+  }
+
+  private boolean isANewTimeout(KnownCall call) {
+    var waiter = call.waiter;
+    return call.isTimer()
+        && waiter != null
+        && (old.find(it -> it.getWait() == waiter.waitName && isBlockedAt(it)) >= 0
+            || !old.hasATimerOf(waiter.waitName, waiter.path));
+  }
+
   /** Whether the branch may begin its wait, which could get a reply that is already there. */
   boolean admitsTheWaitOf(Branch branch) {
     var reply = transcript.begins(branch);
     if (reply != null) {
       doubt = new Doubt(reply, false, branch);
+      hasRefusedAWait = true;
     }
     return reply == null;
   }

@@ -17,7 +17,6 @@ class MissingPriceTest {
   private static final Price PRICE = new Price(1);
 
   @Test
-  @KnownBug(number = 1580, failsWith = "An earlier run had got the message")
   void theRewoundRunWaitsForIt() {
     var run = afterThePriceHasReturned();
 
