@@ -9,8 +9,10 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.node.loop.LaneLoop;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ final class AccessTokens {
 
   /** Whether the keeper has had the token for longer than it counts as new. */
   private static final String LENT_AS_OLD = "fermata_lent_as_old";
+
+  private static final String LENT_SERIAL = "fermata_lent_serial";
+
+  private static final int MAX_SPARED = 10_000;
 
   private static final long MAX_LIFE_SECONDS = 86_400;
 
@@ -63,6 +69,12 @@ final class AccessTokens {
   private String lastDropped = "";
   private boolean isBorrowed;
   private long fetchedAt;
+
+  /** Orders the nodes' tokens: the wall time of the fetch, but above that of the token before. */
+  private long serial;
+
+  /** The calls whose retry was rejected with a token that was not new, oldest first. */
+  private final SequencedSet<String> spared = new LinkedHashSet<>();
 
   /** The last borrowed token that was old, or that came before any borrowed one had worked. */
   private String lastDoubtful = "";
@@ -109,9 +121,9 @@ final class AccessTokens {
       askServer.run();
       return;
     }
-    // A keeper that has restarted would otherwise end the token that all others hold.
+    // A keeper that has been away would otherwise end the token that all others hold.
     Runnable askHolders = () -> borrow(askedAt, keeper, true, askServer);
-    borrow(askedAt, keeper, false, expiresAt == 0 ? askHolders : askServer);
+    borrow(askedAt, keeper, false, askHolders);
   }
 
   private synchronized void borrow(
@@ -122,6 +134,7 @@ final class AccessTokens {
             .setClient(seal.name())
             .setRejected(seal.nameOf(lastDropped))
             .setOnlyIfHeld(onlyIfHeld)
+            .setLaterThan(serial)
             .build(),
         bytes ->
             seal.open(bytes)
@@ -146,7 +159,8 @@ final class AccessTokens {
       drop();
     }
     if (request.getOnlyIfHeld()) {
-      var held = borrowingHasWorked && clock.millis() < nextFetchAt ? token : null;
+      boolean isOfUse = !mayBeBound() && serial > request.getLaterThan();
+      var held = isOfUse && clock.millis() < nextFetchAt ? token : null;
       then.accept(held == null ? ByteString.EMPTY : seal.seal(responseWith(held)));
       return;
     }
@@ -172,6 +186,8 @@ final class AccessTokens {
             new Json.Text(lent),
             LENT_AS_OLD,
             now - fetchedAt > COUNTS_AS_NEW_MILLIS ? Json.Literal.TRUE : Json.Literal.FALSE,
+            LENT_SERIAL,
+            new Json.Decimal(BigDecimal.valueOf(serial)),
             LENT_MILLIS,
             new Json.Decimal(BigDecimal.valueOf(millis)));
     return new Json.Fields(new TreeMap<>(fields)).canonical();
@@ -193,12 +209,15 @@ final class AccessTokens {
    * Passes a call's result on, and drops the token if the result is a 401. The call is not resent
    * here, because only its home may decide that.
    *
-   * @param needsNew whether the call was to have a new token. The keeper's may be as dead as the
-   *     last, but replacing it unasked would end it for all. So its 401 is no answer
+   * <p>A token that this node or the keeper had held may be as dead as a retry's last, but
+   * replacing it unasked would end it for all. So a retry's 401 to it is no answer.
+   *
+   * @param isTrial what {@link #prepareRetry} has returned
    */
   void observe(
       String used,
-      boolean needsNew,
+      CallTransport.Post post,
+      boolean isTrial,
       CallTransport.Result result,
       Consumer<CallTransport.Result> then) {
     if (!(result instanceof CallTransport.Responded response)
@@ -208,8 +227,11 @@ final class AccessTokens {
       return;
     }
     dropIfCurrent(used);
-    if (needsNew && isDoubtful(used)) {
-      then.accept(new CallTransport.Broken("it got 401 for the token of another node", true));
+    if (isTrial) {
+      spare(post.call());
+    }
+    if (isTrial || (post.http().getNeedsNewToken() && isDoubtful(used))) {
+      then.accept(new CallTransport.Broken("it got 401 for an old or a borrowed token", true));
       return;
     }
     then.accept(
@@ -220,12 +242,26 @@ final class AccessTokens {
   /**
    * For a call whose token was rejected, perhaps on another node. The retries of many calls share
    * one new token. That is this node's own, if the service has rejected all that it has borrowed.
+   *
+   * @return whether the call first tries the token that is in use, which it does once at each node
    */
-  synchronized void replaceUnlessJustDone() {
-    boolean mayBeBound = borrowingHasFailed && !borrowingHasWorked;
-    mayBorrow &= !mayBeBound;
-    if (token != null && (clock.millis() >= newUntil || (mayBeBound && isBorrowed))) {
+  synchronized boolean prepareRetry(String call) {
+    mayBorrow &= !mayBeBound();
+    boolean hasHadItsTrial = spared.remove(call);
+    boolean isOld = clock.millis() >= newUntil;
+    if (token != null && ((isOld && hasHadItsTrial) || (mayBeBound() && isBorrowed))) {
       drop();
+    }
+    return token != null && isOld;
+  }
+
+  private boolean mayBeBound() {
+    return borrowingHasFailed && !borrowingHasWorked;
+  }
+
+  private synchronized void spare(String call) {
+    if (spared.add(call) && spared.size() > MAX_SPARED) {
+      spared.removeFirst();
     }
   }
 
@@ -300,6 +336,10 @@ final class AccessTokens {
             : 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
     token = text;
     fetchedAt = clock.millis();
+    serial =
+        json.at(List.of(LENT_SERIAL)) instanceof Json.Decimal(var lent)
+            ? lent.longValue()
+            : Math.max(serial + 1, clock.wallMillis());
     if (json.at(List.of(LENT_AS_OLD)) == Json.Literal.TRUE) {
       lastDoubtful = text;
     } else if (text.equals(lastDoubtful)) {

@@ -53,6 +53,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   /** Whether the server is known to be there, and to take a request with a connection's preface. */
   private boolean takesEarlyRequests;
 
+  private boolean lacksHttp1;
   private int dialling;
   private boolean needsSuccessor;
   private boolean dispatchIsDue;
@@ -169,6 +170,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   public void connected(Channel channel, boolean multiplexed) {
     dialling--;
     this.multiplexed = multiplexed;
+    lacksHttp1 &= multiplexed;
     var connection =
         multiplexed
             ? new Http2Connection(loop, this, streamLimit, endpoint.exclusive())
@@ -194,7 +196,12 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   /** After a TLS handshake for HTTP/2, a server may go away before the first request has come. */
   @Override
   public boolean prefersHttp1() {
-    return endpoint.exclusive() && !multiplexed;
+    return endpoint.exclusive() && !lacksHttp1;
+  }
+
+  @Override
+  public void declinedHttp1() {
+    lacksHttp1 = true;
   }
 
   @Override

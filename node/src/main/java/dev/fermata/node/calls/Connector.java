@@ -21,6 +21,7 @@ import io.netty.resolver.AddressResolver;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class Connector {
     default boolean prefersHttp1() {
       return false;
     }
+
+    /** The server has said that it has no HTTP/1.1. A handshake that only broke says nothing. */
+    default void declinedHttp1() {}
   }
 
   /** The handler until the connection is established. It closes the channel on any failure. */
@@ -175,19 +179,29 @@ final class Connector {
       after(
           handler.handshakeFuture(),
           () -> negotiated(channel, handler.applicationProtocol()),
-          withholdsHttp2 ? _ -> offerHttp2(channel) : this::refuse);
+          withholdsHttp2 ? cause -> offerHttp2(channel, isRefusalOfProtocol(cause)) : this::refuse);
     }
 
     private void negotiated(Channel channel, @Nullable String protocol) {
       if (withholdsHttp2 && !HTTP_1_1.equals(protocol)) {
-        offerHttp2(channel);
+        offerHttp2(channel, true);
       } else {
         handOver(channel, endpoint, HTTP_2.equals(protocol), listener);
       }
     }
 
-    private void offerHttp2(Channel declined) {
-      var _ = declined.close();
+    /** The JDK gives the alert of RFC 7301 only as text. */
+    private static boolean isRefusalOfProtocol(Throwable cause) {
+      return String.valueOf(cause.getMessage())
+          .toLowerCase(Locale.ROOT)
+          .contains("no_application_protocol");
+    }
+
+    private void offerHttp2(Channel failed, boolean isDeclined) {
+      var _ = failed.close();
+      if (isDeclined) {
+        listener.declinedHttp1();
+      }
       withholdsHttp2 = false;
       resolve();
     }

@@ -185,9 +185,7 @@ public final class HttpCallTransport implements CallTransport {
       return;
     }
     var source = logins.of(login, loop);
-    if (post.http().getNeedsNewToken()) {
-      source.replaceUnlessJustDone();
-    }
+    boolean isTrial = post.http().getNeedsNewToken() && source.prepareRetry(post.call());
     source.authorize(
         loop,
         keeperFor(post.service(), post.baseUrl(), login),
@@ -203,7 +201,7 @@ public final class HttpCallTransport implements CallTransport {
                   open.requestHeaders(),
                   loop,
                   gate,
-                  result -> source.observe(token, post.http().getNeedsNewToken(), result, then));
+                  result -> source.observe(token, post, isTrial, result, then));
           pendingCall.accessToken = token;
           open.pool().send(pendingCall);
         },

@@ -94,7 +94,8 @@ final class Node {
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
   private @Nullable HttpCallTransport lastCallTransport;
 
-  Node(Options options) throws IOException {
+  /** Runs {@code beforeJoining} at the last moment at which an exit needs no clean stop. */
+  Node(Options options, Runnable beforeJoining) throws IOException {
     this.options = options;
     var settings = options.settings();
     options.tracing.check();
@@ -143,6 +144,7 @@ final class Node {
       metrics.watch(security);
     }
     var transport = new Transport(threads, options.lanes(), directory, own, security);
+    beforeJoining.run();
     try {
       transport.listen(options.peer().port());
     } catch (IOException e) {

@@ -6,6 +6,7 @@ import dev.fermata.node.storage.DiskFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,8 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     String refusal;
     try {
-      var node = new Node(options);
-      Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "leaving"));
+      var node = start();
       if (options.runsWarmup()) {
         node.warmUp();
       }
@@ -62,5 +62,18 @@ public final class NodeCommand implements Callable<Integer> {
     }
     System.err.println("fermata node: " + refusal);
     return 1;
+  }
+
+  /** The first lanes work while the others start, so a signal then waits for a clean stop too. */
+  private Node start() throws IOException {
+    var stop = new CompletableFuture<Runnable>();
+    var hook = new Thread(() -> stop.join().run(), "leaving");
+    try {
+      var node = new Node(options, () -> Runtime.getRuntime().addShutdownHook(hook));
+      stop.complete(node::shutDown);
+      return node;
+    } finally {
+      stop.complete(() -> {});
+    }
   }
 }

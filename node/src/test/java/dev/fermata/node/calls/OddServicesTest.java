@@ -630,6 +630,7 @@ class OddServicesTest {
   @Test
   void aCallWhoseTokenWasRejectedElsewhereGetsANewOne(@TempDir Path dir)
       throws IOException, InterruptedException {
+    var revoked = new CopyOnWriteArrayList<String>();
     var issued = new AtomicInteger();
     var url =
         serve(
@@ -637,6 +638,10 @@ class OddServicesTest {
             request ->
                 request
                     .response()
+                    .setStatusCode(
+                        revoked.contains(String.valueOf(request.getHeader("authorization")))
+                            ? 401
+                            : 200)
                     .end(
                         request.path().equals("/token")
                             ? "{\"access_token\": \"t" + issued.incrementAndGet() + "\"}"
@@ -651,8 +656,19 @@ class OddServicesTest {
       var http = HttpOptions.newBuilder().setNeedsNewToken(rejected).build();
       var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0, http);
       var result = new CompletableFuture<Result>();
-      loop.execute(() -> transport.send(post, result::complete));
+      loop.execute(
+          () ->
+              transport.send(
+                  post,
+                  first -> {
+                    if (first instanceof Broken broken && broken.unsent()) {
+                      transport.send(post, result::complete);
+                    } else {
+                      result.complete(first);
+                    }
+                  }));
       sent.add(((Responded) result.join()).body().toStringUtf8());
+      revoked.add(sent.getLast());
     }
     assertThat(sent).containsExactly("Bearer t1", "Bearer t2", "Bearer t3");
   }

@@ -183,6 +183,48 @@ class RealServersTest {
     }
   }
 
+  @Test
+  void oneBrokenHandshakeDoesNotSwitchLaterOnceCallsToHttp2() throws IOException {
+    var vertx = Vertx.vertx();
+    try {
+      var keys =
+          new PemKeyCertOptions()
+              .setCertPath(folder + "/bank.pem")
+              .setKeyPath(folder + "/bank.key");
+      var options = new HttpServerOptions().setSsl(true).setKeyCertOptions(keys).setUseAlpn(true);
+      var bank = vertx.createHttpServer(options).exceptionHandler(_ -> {});
+      bank.requestHandler(it -> it.response().end(it.version().name()));
+      int port = bank.listen(0, "127.0.0.1").await().actualPort();
+      var connections = new AtomicInteger();
+      var toBank = vertx.createNetClient();
+      var front = vertx.createNetServer();
+      front.connectHandler(
+          in -> {
+            if (connections.getAndIncrement() == 0) {
+              in.handler(hello -> in.close());
+              return;
+            }
+            in.pause();
+            toBank
+                .connect(port, "127.0.0.1")
+                .onSuccess(
+                    out -> {
+                      in.pipeTo(out);
+                      out.pipeTo(in);
+                    });
+          });
+      var place = "://127.0.0.1:" + front.listen(0, "127.0.0.1").await().actualPort() + "/v2";
+      save("https%s tls authority=ca.pem".formatted(place));
+      var transport = through("ann:p%40ss");
+      var http = HttpOptions.getDefaultInstance();
+      var _ = call(transport, "h2" + place, http, ByteString.EMPTY);
+
+      assertThat(call(transport, "h2" + place, http, ByteString.EMPTY)).isEqualTo("HTTP_1_1");
+    } finally {
+      vertx.close().await();
+    }
+  }
+
   /** Squid repeats an idempotent request whose connection, if it is a used one, ends in silence. */
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "GET", "PUT", "POST", "PATCH"})

@@ -93,15 +93,7 @@ class SingleTokenServerTest {
     var other = borrowerFrom(keeper, credentials);
     assertThat(statusAt(other)).isEqualTo(200);
 
-    var restarted = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
-    other.shareTokens(
-        holder -> {
-          restarted.shareTokens(
-              _ ->
-                  (request, then) ->
-                      (request.getOnlyIfHeld() ? holder : Lender.NONE).lend(request, then));
-          return Lender.NONE;
-        });
+    var restarted = keeperBeside(other);
 
     assertThat(Stream.of(restarted, other).map(this::statusAt)).containsOnly(200);
     assertThat(issued).hasValue(1);
@@ -124,6 +116,96 @@ class SingleTokenServerTest {
     loans.set(0);
     assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
     assertThat(loans).hasValue(0);
+  }
+
+  @Test
+  void aRetryAtANodeWithNoTokenIsNotUsedUpByABorrowedOne() {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    isBoundElsewhere = true;
+    assertThat(retryAt(other)).matches(it -> it instanceof Broken broken && broken.unsent());
+    isBoundElsewhere = false;
+
+    assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
+    assertThat(loans).hasValue(1);
+  }
+
+  @Test
+  void aLateRetryDoesNotEndAGoodToken() throws InterruptedException {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var other = borrowerFrom(keeper, credentials);
+    assertThat(statusAt(other)).isEqualTo(200);
+    issued.incrementAndGet();
+    assertThat(Stream.of(other, other).map(this::statusAt)).containsExactly(401, 200);
+    Thread.sleep(1_100);
+
+    assertThat(((Responded) retryAt(keeper)).status()).isEqualTo(200);
+    assertThat(statusAt(other)).isEqualTo(200);
+  }
+
+  @Test
+  void aRetryIsRefusedOnlyForANewTokenAndThenForGood() throws InterruptedException {
+    var node = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    assertThat(statusAt(node)).isEqualTo(200);
+    issued.incrementAndGet();
+    assertThat(retryAt(node)).matches(it -> it instanceof Broken broken && broken.unsent());
+    assertThat(statusAt(node)).isEqualTo(200);
+    Thread.sleep(1_100);
+    isBoundElsewhere = true;
+    int before = issued.get();
+
+    assertThat(((Responded) retryAt(node)).status()).isEqualTo(401);
+    assertThat(issued).hasValue(before + 1);
+  }
+
+  @Test
+  void aKeeperTakesOverTheTokenOfAStandInThatNeverBorrowed() {
+    var standIn = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+
+    assertThat(Stream.of(standIn, keeperBeside(standIn), standIn).map(this::statusAt))
+        .containsOnly(200);
+    assertThat(issued).hasValue(1);
+  }
+
+  @Test
+  void soDoesOneThatWasOnlyAway() {
+    var standIn = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var keeper = keeperBeside(standIn);
+
+    assertThat(Stream.of(keeper, standIn, keeper, keeper, standIn).map(this::statusAt))
+        .containsExactly(200, 200, 401, 200, 200);
+    assertThat(issued).hasValue(2);
+  }
+
+  @Test
+  void butNotATokenThatIsOlderThanItsLast() {
+    var standIn = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    var keeper = keeperBeside(standIn);
+    assertThat(Stream.of(standIn, keeper).map(this::statusAt)).containsOnly(200);
+    keeper.shareTokens(_ -> Lender.NONE);
+    issued.incrementAndGet();
+    assertThat(Stream.of(keeper, keeper).map(this::statusAt)).containsExactly(401, 200);
+    letAsk(keeper, standIn);
+    issued.incrementAndGet();
+
+    assertThat(Stream.of(keeper, keeper).map(this::statusAt)).containsExactly(401, 200);
+  }
+
+  private HttpCallTransport keeperBeside(HttpCallTransport other) {
+    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
+    letAsk(keeper, other);
+    return keeper;
+  }
+
+  private static void letAsk(HttpCallTransport keeper, HttpCallTransport other) {
+    other.shareTokens(
+        holder -> {
+          keeper.shareTokens(
+              _ ->
+                  (request, then) ->
+                      (request.getOnlyIfHeld() ? holder : Lender.NONE).lend(request, then));
+          return Lender.NONE;
+        });
   }
 
   @Test
