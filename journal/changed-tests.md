@@ -955,6 +955,12 @@ In both tests the store now answers one kind of request, for a group's last move
 | The simulation's `Services` accepted only 410 for a late post | It also accepts 409 for a trigger's run, which is the fix of bug 1490 |
 | The simulation's `Submission` asked again after a child's 404, and took any refusal for a purge | Both are failures now |
 
+## With the fix of retries that ended good tokens
+
+| Test | The change |
+| --- | --- |
+| `OddServicesTest.aCallWhoseTokenWasRejectedElsewhereGetsANewOne` | It demanded that a retry replace a token which its server still took, which is bug 1790. The server now revokes each token after its use, and an attempt that counts as unsent is repeated once. The expected tokens are the same. It has had no second reader. |
+
 ## What had had no second reader
 
 A model that wrote none of these read their diffs from 16faa6fc to 31fe37a6. It ran only the audit.

@@ -13,8 +13,8 @@ The first fix had only the second rule. A call that always gets 401 was then sen
 **What is left.** A once call that carries such a token is `REFUSED`. Before a 401, a server that binds tokens looks just like one that allows only one. The first refuses a call if nodes share a token, and the second if they do not.
 Sending a once call again after a 401 would cure both, but it is never sent twice.
 
-**Test.** `SingleTokenServerTest.aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
+**Test.** `SingleTokenServerTest.aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected` and `aRetryAtANodeWithNoTokenIsNotUsedUpByABorrowedOne`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
 
 **Cost.** A keyed call whose retry comes to a node with no token yet may be sent three times.
 
-A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).
+A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md). Its fix, that the node which fetched the token sends the once calls, has not been tried.
