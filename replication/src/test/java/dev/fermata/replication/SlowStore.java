@@ -66,14 +66,13 @@ final class SlowStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) {
-    hasToldOfAMove = tellsOfMoves && name.endsWith("last-move");
-    requireReach();
+    requireReach(name.endsWith("last-move") || isCard(name));
     return objects.get(name);
   }
 
   @Override
   public boolean create(String name, byte[] content) {
-    requireReach();
+    requireReach(isCard(name));
     return twice(() -> objects.putIfAbsent(name, content) == null);
   }
 
@@ -83,7 +82,12 @@ final class SlowStore implements ObjectStore {
         () -> Arrays.equals(objects.get(name), expected) && objects.put(name, content) != null);
   }
 
-  private void requireReach() {
+  private static boolean isCard(String name) {
+    return name.contains("/card-");
+  }
+
+  private void requireReach(boolean readsAMove) {
+    hasToldOfAMove = tellsOfMoves && readsAMove;
     if (!reachable && !hasToldOfAMove) {
       throw new Unavailable("timed out", null);
     }

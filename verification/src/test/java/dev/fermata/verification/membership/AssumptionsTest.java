@@ -92,7 +92,6 @@ class AssumptionsTest {
   }
 
   @Test
-  @KnownBug(number = 1523, failsWith = STALE)
   void norIfTheyFindABareMountPoint() {
     fleet = Fleet.withTokenStore(3, 1);
     formerMembersReturn(this::useAnEmptyStore);
