@@ -26,7 +26,6 @@ final class LastMove {
 
   private final Guard guard;
   private final Host host;
-  private final SharedStore shared;
   private Candidacy recorded = Candidacy.getDefaultInstance();
 
   /** The voters' starts that were known before the store was last read. No start changes disks. */
@@ -40,7 +39,6 @@ final class LastMove {
   LastMove(Guard guard) {
     this.guard = guard;
     host = guard.host;
-    shared = new SharedStore(guard);
   }
 
   /** Calls back once the store has the committed log's end, unless this leadership ends first. */
@@ -56,7 +54,6 @@ final class LastMove {
 
   /** Returns whether the store has answered since the last tick. */
   boolean tick() {
-    shared.tick();
     Leadership leading = guard.leadership();
     TokenStore store = host.tokenStore();
     if (store != null && leading != null) {
@@ -76,12 +73,7 @@ final class LastMove {
       unrecorded = null;
       move.then.run();
     } else if (beginsToAsk()) {
-      store.recordMove(
-          guard.group,
-          shared.cardsIn(store),
-          move.end,
-          this::learn,
-          failureOf("the end of a move"));
+      store.recordMove(guard.group, move.end, this::learn, failureOf("the end of a move"));
     }
   }
 
@@ -110,7 +102,7 @@ final class LastMove {
             readFor = starts;
             learn(end);
           };
-      store.readLastMove(guard.group, shared.cardsIn(store), then, failureOf("a unanimous vote"));
+      store.readLastMove(guard.group, then, failureOf("a unanimous vote"));
     }
     return false;
   }

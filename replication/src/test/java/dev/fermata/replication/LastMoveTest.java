@@ -13,32 +13,22 @@ class LastMoveTest {
   private final Script s = new Script(3, Settings.TINY);
 
   static void formerMembersReturnOnOldDisks(Script s) {
-    formerMembersReturnOnOldDisks(s, () -> {});
+    formerMembersReturnOnOldDisks(s, true);
   }
 
-  private static void formerMembersReturnOnOldDisks(Script s, Runnable beforeEachStart) {
+  private static void formerMembersReturnOnOldDisks(Script s, boolean theyReachTheStore) {
     s.addStore();
-    moveAndReturnOn(s, disksOfAbc(s), beforeEachStart);
-  }
-
-  private static List<MemoryDisk.Image> disksOfAbc(Script s) {
-    return List.of(s.a.disk.image(), s.b.disk.image(), s.c.disk.image());
-  }
-
-  private static void moveAndReturnOn(
-      Script s, List<MemoryDisk.Image> old, Runnable beforeEachStart) {
     var first = List.of(s.a, s.b, s.c);
+    var old = first.stream().map(server -> server.disk.image()).toList();
     var ended = moveToAde(s);
     assertThat(s.runUntil(ended::get, 1000)).isTrue();
     assertThat(s.write(s.a)).isTrue();
 
     s.connect("ABC");
+    s.store.reachable = theyReachTheStore;
     first.forEach(server -> server.stop(MemoryDisk::crash));
     s.runFor(10);
-    for (Server server : first) {
-      beforeEachStart.run();
-      server.replaceMachine(old.get(first.indexOf(server)));
-    }
+    first.forEach(server -> server.replaceMachine(old.get(first.indexOf(server))));
     s.writeOn("ABC");
   }
 
@@ -65,69 +55,8 @@ class LastMoveTest {
 
   @Test
   void theyAlsoWaitIfTheyAreCutOffFromTheStore() {
-    formerMembersReturnOnOldDisks(s, () -> s.store.reachable = false);
+    formerMembersReturnOnOldDisks(s, false);
     assertThat(s.failures).isEmpty();
-  }
-
-  @Test
-  void orFindItsBareMountPoint() {
-    formerMembersReturnOnOldDisks(s, () -> s.store.mounted = false);
-    assertThat(s.failures).isEmpty();
-    assertThat(reasons()).contains("not mounted");
-  }
-
-  @Test
-  void orEachFindsItsOwnOnADiskFromBeforeTheStoreWasSet() {
-    var old = disksOfAbc(s);
-    s.addStore();
-    moveAndReturnOn(s, old, () -> s.store = new SlowStore(s));
-    assertThat(s.failures).isEmpty();
-    assertThat(reasons()).contains("not mounted");
-  }
-
-  @Test
-  void aBlankNodeDoesNotMakeItTheirStore() {
-    orFindItsBareMountPoint();
-    s.c.restart(MemoryDisk::wipe);
-    assertThat(s.writeOn("ABC")).isFalse();
-    assertThat(s.failures).isEmpty();
-  }
-
-  @Test
-  void noMoveEndsInABareMountPoint() {
-    s.addStore();
-    s.store.mounted = false;
-    var ended = moveToAde(s);
-    assertThat(s.runUntil(ended::get, 5000)).isFalse();
-
-    s.store.mounted = true;
-    assertThat(s.runUntil(ended::get, 5000)).isTrue();
-  }
-
-  @Test
-  void aFirstStoreMayComeWithAPowerCutOfAll() {
-    s.store = new SlowStore(s);
-    cutPowerOf("ABC");
-    assertThat(s.writeOn("ABC")).isTrue();
-  }
-
-  @Test
-  void eachNodeMayFirstHaveSeenABareMountPoint() {
-    for (Server server : List.of(s.a, s.b, s.c)) {
-      s.store = new SlowStore(s);
-      server.restart(MemoryDisk::crash);
-    }
-    assertThat(s.writeOn("ABC")).isTrue();
-    aFirstStoreMayComeWithAPowerCutOfAll();
-  }
-
-  @Test
-  void aLostStoreIsReplacedAfterAStartWithoutIt() {
-    s.addStore();
-    s.store = null;
-    cutPowerOf("ABC");
-    assertThat(s.writeOn("ABC")).isTrue();
-    aFirstStoreMayComeWithAPowerCutOfAll();
   }
 
   @Test

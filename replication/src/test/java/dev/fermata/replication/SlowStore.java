@@ -66,13 +66,14 @@ final class SlowStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) {
-    requireReach(name.endsWith("last-move") || isCard(name));
+    hasToldOfAMove = tellsOfMoves && name.endsWith("last-move");
+    requireReach();
     return objects.get(name);
   }
 
   @Override
   public boolean create(String name, byte[] content) {
-    requireReach(isCard(name));
+    requireReach();
     return twice(() -> objects.putIfAbsent(name, content) == null);
   }
 
@@ -82,12 +83,7 @@ final class SlowStore implements ObjectStore {
         () -> Arrays.equals(objects.get(name), expected) && objects.put(name, content) != null);
   }
 
-  private static boolean isCard(String name) {
-    return name.contains("/card-");
-  }
-
-  private void requireReach(boolean readsAMove) {
-    hasToldOfAMove = tellsOfMoves && readsAMove;
+  private void requireReach() {
     if (!reachable && !hasToldOfAMove) {
       throw new Unavailable("timed out", null);
     }

@@ -13,10 +13,8 @@ import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.Survivors;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -37,13 +35,6 @@ public final class TokenStore {
     /** Any majority is a quorum, so two survivors are not enough as witnesses. */
     VOID
   }
-
-  /**
-   * What shows a store to be the shared one: the card of a peer, if the replica has any.
-   *
-   * @param mayBeFirst whether this node leaves its own card even where no peer has
-   */
-  public record Cards(boolean mayBeFirst, List<String> peers) {}
 
   /** A replica's object: a line of text, which earlier releases wrote alone, and then its proxy. */
   private record Token(String line, StoredProxy stored) {
@@ -199,57 +190,16 @@ public final class TokenStore {
   }
 
   /** Calls back with the end of the group's log after its last move, or with an empty one. */
-  public void readLastMove(
-      int group, Cards cards, Consumer<Candidacy> then, Consumer<String> failed) {
+  public void readLastMove(int group, Consumer<Candidacy> then, Consumer<String> failed) {
     String name = lastMoveOf(group);
-    useShared(cards, store -> parseMove(store.get(name)), then, failed);
+    stores.use(url, store -> parseMove(store.get(name)), then, failed);
   }
 
   /** Raises that end to at least the given one, and calls back with the result. */
   public void recordMove(
-      int group, Cards cards, Candidacy end, Consumer<Candidacy> then, Consumer<String> failed) {
+      int group, Candidacy end, Consumer<Candidacy> then, Consumer<String> failed) {
     String name = lastMoveOf(group);
-    useShared(cards, store -> raise(store, name, end), then, failed);
-  }
-
-  /** Tells this store's URL from others. Never 0. */
-  public int hashOfUrl() {
-    return url.hashCode() == 0 ? 1 : url.hashCode();
-  }
-
-  /** Calls back if the store has the card of a peer, and now this node's too. */
-  public void findCards(Cards cards, Runnable then, Consumer<String> failed) {
-    useShared(cards, _ -> true, _ -> then.run(), failed);
-  }
-
-  /** Looks for a card before and after the work, since a volume may come or go in between. */
-  private <T> void useShared(
-      Cards cards, Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
-    String prefix = "tokens/" + cluster.get() + "/card-";
-    Predicate<ObjectStore> isShared =
-        store ->
-            cards.peers.isEmpty()
-                || cards.peers.stream().anyMatch(peer -> store.get(prefix + peer) != null);
-    stores.use(
-        url,
-        store -> {
-          boolean shared = isShared.test(store);
-          if ((shared || cards.mayBeFirst) && store.get(prefix + node) == null) {
-            store.create(prefix + node, "this node uses this store\n".getBytes(UTF_8));
-          }
-          if (shared) {
-            T result = work.apply(store);
-            if (isShared.test(store)) {
-              return result;
-            }
-          }
-          throw new ObjectStore.Unavailable(
-              "it has no trace of %s, so it is not mounted, was emptied, or is not theirs"
-                  .formatted(String.join(" or ", cards.peers)),
-              null);
-        },
-        then,
-        failed);
+    stores.use(url, store -> raise(store, name, end), then, failed);
   }
 
   private static Candidacy raise(ObjectStore store, String name, Candidacy end) {

@@ -303,18 +303,6 @@ public final class DurableLog {
     write();
   }
 
-  /** The token store in which this replica expects a peer's card, or 0. */
-  public int sharedStore() {
-    return head.getSharedStore();
-  }
-
-  public void setSharedStore(int store) {
-    if (store != sharedStore()) {
-      head.setSharedStore(store);
-      write();
-    }
-  }
-
   /** Does nothing if the node's fence is that high already. */
   public void raiseFence(String node, long incarnation) {
     if (incarnation > fenceOf(node)) {

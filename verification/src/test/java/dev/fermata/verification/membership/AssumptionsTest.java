@@ -92,6 +92,7 @@ class AssumptionsTest {
   }
 
   @Test
+  @KnownBug(number = 1523, failsWith = STALE)
   void norIfTheyFindABareMountPoint() {
     fleet = Fleet.withTokenStore(3, 1);
     formerMembersReturn(this::useAnEmptyStore);
