@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.home.state.DeedHistory;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.SentKeys;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TriggerRun;
+import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
@@ -23,6 +26,8 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +193,37 @@ class ConsumerDeedsTest {
     assertThat(receipt.toString()).contains("GONE");
     assertThat(operations()).containsExactly("refund", "refund");
     assertThat(bank.paused().getPaused().getDetail()).contains("withdrawn");
+  }
+
+  @Test
+  void norIsOneThatTimedOutInLineAfterItsSenderWasLost() {
+    cluster.latencyMillis = 600_000;
+    define("c", "chargeOrLinger", "");
+    bank.put("all", "jobs", "{'id': 'o1'}", 4);
+    cluster.pass(ofSeconds(3));
+    var rates = Map.of("bank", ServiceLimits.parseRate("1/m"));
+    var settings = new ServiceSettings(Map.of("bank", "http://bank"), Map.of(), rates, Set.of());
+    cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(Bank.JAR, settings, then));
+    var moved = bank.restoredAfter(ofSeconds(0), true).cluster;
+    moved.latencyMillis = 600_000;
+    moved.pass(ofSeconds(31));
+
+    var answer = ByteString.copyFromUtf8("{\"ref\":\"paid\"}");
+    var client = moved.lane().clientService();
+    var resent = moved.arrivals.stream().map(it -> it.post().replyToken()).toList();
+    var inLine =
+        cluster.arrivals.stream()
+            .map(it -> it.post().replyToken())
+            .filter(it -> !resent.contains(it))
+            .toList();
+    for (var token : inLine) {
+      var receipt = moved.<Receipt>ask(then -> client.reply(token, 200, answer, then));
+      assertThat(receipt.toString()).contains("GONE");
+    }
+    moved.pass(ofMinutes(5));
+
+    assertThat(inLine).isNotEmpty();
+    assertThat(moved.arrivals).hasSameSizeAs(resent);
   }
 
   @Test
