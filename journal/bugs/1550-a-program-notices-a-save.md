@@ -14,7 +14,7 @@ A restore added a heap's elements again. Hash tables are searched and filled in 
 ## Fix
 
 Since [918](918-restored-tree-has-another-layout.md) a tree keeps its layout, so the search had become needless, and is gone. A heap now gets its array back as it was.
-Neither compares anything, and both can now be saved with a key that has changed.
+We took it that neither compares anything now. For trees that was wrong: see [1920](1920-a-save-still-compares-keys.md).
 
 ## What is left
 

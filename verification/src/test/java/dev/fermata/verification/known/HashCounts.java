@@ -2,8 +2,10 @@ package dev.fermata.verification.known;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The workflow of {@link OpenCheckpointBugsTest}. */
@@ -33,5 +35,25 @@ final class HashCounts {
     return forks.does()
         ? flow.fork(_ -> keys.iterator().next().hashes).join()
         : keys.iterator().next().hashes;
+  }
+
+  static final class Counting implements Comparator<Integer> {
+    int calls;
+
+    @Override
+    public int compare(Integer a, Integer b) {
+      calls++;
+      return a.compareTo(b);
+    }
+  }
+
+  @Workflow
+  static String countsComparisons(Flow flow, Forks forks) {
+    var order = new Counting();
+    var keys = new TreeSet<Integer>(order);
+    keys.addAll(List.of(1, 2, 3));
+    return forks.does()
+        ? flow.fork(_ -> keys + " " + order.calls).join()
+        : keys + " " + order.calls;
   }
 }

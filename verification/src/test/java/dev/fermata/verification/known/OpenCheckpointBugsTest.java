@@ -20,4 +20,15 @@ class OpenCheckpointBugsTest {
         .as("the calls of hashCode")
         .isEqualTo(inJava);
   }
+
+  @Test
+  @KnownBug(number = 1920, failsWith = "the calls of the comparator")
+  void keysAreComparedOnlyWhenTheProgramAsks() {
+    var inJava = cluster.start("countsComparisons", new Forks(false)).result(String.class);
+
+    assertThat(inJava).startsWith("[1, 2, 3] ");
+    assertThat(cluster.start("countsComparisons", new Forks(true)).result(String.class))
+        .as("the calls of the comparator")
+        .isEqualTo(inJava);
+  }
 }

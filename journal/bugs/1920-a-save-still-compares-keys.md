@@ -1,0 +1,11 @@
+# 1920: A save still compares a tree's keys (open)
+
+**Found by.** A model that wrote none of the code, on a real node.
+
+**How it shows.** A `TreeSet` of nine with a counting comparator commits 24, and 32 in a fork. A key that has changed its order halts the fork.
+
+**Cause.** The fix of 1550 removed one check of the keys, and missed `ExactShapes.requireAscending`. `TreesTest` passes, probably because its count is copied before its tree is.
+
+**A fix.** None has been tried. A tree that keeps its layout seems not to need that check.
+
+**Test.** `OpenCheckpointBugsTest.keysAreComparedOnlyWhenTheProgramAsks`.
