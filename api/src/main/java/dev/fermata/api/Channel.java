@@ -9,10 +9,22 @@ import java.util.Optional;
  *
  * @param shared whether it is part of the space, rather than private to one workflow
  * @param namespace empty for that of whoever uses it. See {@link Channels#in}
+ * @param isStock see {@link Channels#asStock}
  */
 public record Channel<T extends Record>(
-    String name, String key, Class<T> type, boolean shared, Optional<String> namespace)
+    String name,
+    String key,
+    Class<T> type,
+    boolean shared,
+    Optional<String> namespace,
+    boolean isStock)
     implements Pattern<T> {
+  /** A channel that is not declared as stock. */
+  public Channel(
+      String name, String key, Class<T> type, boolean shared, Optional<String> namespace) {
+    this(name, key, type, shared, namespace, false);
+  }
+
   /** A channel of the namespace that uses it. */
   public Channel(String name, String key, Class<T> type, boolean shared) {
     this(name, key, type, shared, Optional.empty());

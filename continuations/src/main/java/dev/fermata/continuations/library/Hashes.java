@@ -95,12 +95,19 @@ public final class Hashes {
     int hash = 0;
     for (var component : record.getClass().getRecordComponents()) {
       Object part = Derived.call(component.getAccessor(), record, null);
-      // Replays depend on a channel's hash, so a namespace counts only if one is named.
-      if (!component.getName().equals("namespace") || !Optional.empty().equals(part)) {
+      if (countsInHash(component.getName(), part)) {
         hash = 31 * hash + hashCode(part);
       }
     }
     return hash;
+  }
+
+  /**
+   * Replays depend on a channel's hash, so the components that it has gained must not change it.
+   */
+  private static boolean countsInHash(String component, @Nullable Object value) {
+    return !component.equals("isStock")
+        && !(component.equals("namespace") && Optional.empty().equals(value));
   }
 
   @StandsIn(Arrays.class)

@@ -147,4 +147,15 @@ class GrantsTest {
     int upToType = 31 * (31 * name + "i7".hashCode()) + type;
     assertThat(Hashes.of(OWN_STOCK.at("i7"))).isEqualTo(31 * upToType + Boolean.hashCode(true));
   }
+
+  @Test
+  void aDeclarationAsStockOutlastsANamespaceAndChangesNoHashOrText() {
+    var plain = OWN_STOCK.in("shop").at("i7");
+    var declared = OWN_STOCK.asStock().in("shop").at("i7");
+
+    assertThat(plain.isStock()).isFalse();
+    assertThat(declared.isStock()).isTrue();
+    assertThat(Hashes.of(declared)).isEqualTo(Hashes.of(plain));
+    assertThat(declared).hasToString(plain.toString());
+  }
 }
