@@ -126,8 +126,8 @@ export function* notices(history) {
 }
 
 /** The bookings that matched throughout. One that commits is running until its last note is sent. */
-export function dueIn({ label, guest, onlyRunning, from, until, silent }, history) {
-  if (label !== 'guest' || silent.length > 0) return [];
+export function dueIn({ label, guest, onlyRunning, from, until }, history) {
+  if (label !== 'guest') return [];
   const ranOn = (booking) => isCommitted(booking) && notesOf(booking).find(({ body }) => body.name === 'last')?.sent > until;
   return history.bookings.filter((booking) => booking.wish.to === guest && seatedAt(booking) < from && (!onlyRunning || ranOn(booking)));
 }

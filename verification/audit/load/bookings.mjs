@@ -48,7 +48,7 @@ export class Bookings {
     await Promise.all(this.#talks);
     await until(deadline, async () => {
       const { answer } = await this.client.insist({ op: 'list' }, 'GET', '/v1/calls');
-      return answer.calls?.length === 0 && answer.silent.length === 0 && answer.next === null;
+      return answer.calls?.length === 0 && answer.next === null;
     });
     await Promise.all(SHOWS.map((show) => this.#clear(show)));
     await Promise.all(GUESTS.flatMap((guest) => ['guest', 'extra'].map((label) => this.#list(label, guest, false))));
@@ -155,13 +155,12 @@ export class Bookings {
   }
 
   async #list(label, guest, onlyRunning) {
-    const listing = { kind: 'listing', label, guest, onlyRunning, from: now(), ids: [], silent: [] };
+    const listing = { kind: 'listing', label, guest, onlyRunning, from: now(), ids: [] };
     const path = `/v1/workflows?label.${label}=${guest}&${onlyRunning ? 'state=running&limit=3' : 'limit=50'}`;
     for (let after = ''; ; ) {
       const { status, answer } = await this.client.insist({ op: 'list' }, 'GET', path + after);
       if (status !== 200) return;
       listing.ids.push(...answer.workflows.map(({ id }) => id));
-      listing.silent.push(...answer.silent);
       if (answer.next === null) break;
       after = `&after=${encodeURIComponent(answer.next)}`;
     }

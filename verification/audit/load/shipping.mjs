@@ -25,7 +25,7 @@ export class Shipping {
   drain(deadline) {
     return until(deadline, async () => {
       const { answer } = await this.client.insist({ op: 'list' }, 'GET', '/v1/calls');
-      return answer.calls?.length === 0 && answer.silent.length === 0 && answer.next === null;
+      return answer.calls?.length === 0 && answer.next === null;
     });
   }
 

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client implements AutoCloseable {
   private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(60);
+  private static final String PARTIAL = "&partial=true";
   private static final int PAGE_WORKFLOWS = 250;
   private final Nodes nodes;
   private final Requests requests;
@@ -270,33 +271,50 @@ public final class Client implements AutoCloseable {
     return requests.ask("GET", "/v1/activity", null, TO_ANSWER, JsonNode.class);
   }
 
-  /** One page of {@code GET /v1/workflows}. Its {@code next} is where the page after it begins. */
+  /**
+   * One page of {@code GET /v1/workflows}. Its {@code next} is where the page after it begins. It
+   * fails if a shard does not answer in time, so no workflow is left out.
+   */
   public JsonNode list(Filter filter, @Nullable String after) {
-    return list(filter, PAGE_WORKFLOWS, after, JsonNode.class);
+    return requests.ask(
+        "GET", listPath(filter, PAGE_WORKFLOWS, after), null, TO_ANSWER, JsonNode.class);
   }
 
   /** The same as statuses, and at most so many: from 1 to 250. */
   public WorkflowPage workflows(Filter filter, int limit, @Nullable String after) {
-    return list(filter, limit, after, WorkflowPage.class);
+    return requests.ask("GET", listPath(filter, limit, after), null, TO_ANSWER, WorkflowPage.class);
   }
 
-  private <T> T list(Filter filter, int limit, @Nullable String after, Class<T> page) {
-    var path =
-        "/v1/workflows?limit="
-            + limit
-            + filter.labels().stream()
-                .map(label -> "&" + label.asParameter())
-                .collect(Collectors.joining())
-            + parameter("state", filter.state())
-            + parameter("type", filter.type())
-            + parameter("prefix", filter.prefix())
-            + parameter("paused", filter.paused() ? "true" : null)
-            + parameter("reason", filter.reason())
-            + parameter("program", filter.program())
-            + parameter("since", Objects.toString(filter.since(), null))
-            + parameter("until", Objects.toString(filter.until(), null))
-            + parameter("after", after);
-    return requests.ask("GET", path, null, TO_ANSWER, page);
+  /**
+   * Like {@link #list}, for use during an outage. It leaves out the shards that do not answer, and
+   * names them in {@code silent}.
+   */
+  public JsonNode partialList(Filter filter, @Nullable String after) {
+    var path = listPath(filter, PAGE_WORKFLOWS, after) + PARTIAL;
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Like {@link #workflows}, and leaves out shards as {@link #partialList} does. */
+  public WorkflowPage partialWorkflows(Filter filter, int limit, @Nullable String after) {
+    var path = listPath(filter, limit, after) + PARTIAL;
+    return requests.ask("GET", path, null, TO_ANSWER, WorkflowPage.class);
+  }
+
+  private static String listPath(Filter filter, int limit, @Nullable String after) {
+    return "/v1/workflows?limit="
+        + limit
+        + filter.labels().stream()
+            .map(label -> "&" + label.asParameter())
+            .collect(Collectors.joining())
+        + parameter("state", filter.state())
+        + parameter("type", filter.type())
+        + parameter("prefix", filter.prefix())
+        + parameter("paused", filter.paused() ? "true" : null)
+        + parameter("reason", filter.reason())
+        + parameter("program", filter.program())
+        + parameter("since", Objects.toString(filter.since(), null))
+        + parameter("until", Objects.toString(filter.until(), null))
+        + parameter("after", after);
   }
 
   /**
@@ -305,13 +323,23 @@ public final class Client implements AutoCloseable {
    * @param state {@code pending}, {@code failed}, or null for both
    */
   public JsonNode calls(@Nullable String state, @Nullable String service, @Nullable String after) {
-    var path =
-        "/v1/calls?limit="
-            + PAGE_WORKFLOWS
-            + parameter("state", state)
-            + parameter("service", service)
-            + parameter("after", after);
+    return requests.ask("GET", callsPath(state, service, after), null, TO_ANSWER, JsonNode.class);
+  }
+
+  /** Like {@link #calls}, and leaves out shards as {@link #partialList} does. */
+  public JsonNode partialCalls(
+      @Nullable String state, @Nullable String service, @Nullable String after) {
+    var path = callsPath(state, service, after) + PARTIAL;
     return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class);
+  }
+
+  private static String callsPath(
+      @Nullable String state, @Nullable String service, @Nullable String after) {
+    return "/v1/calls?limit="
+        + PAGE_WORKFLOWS
+        + parameter("state", state)
+        + parameter("service", service)
+        + parameter("after", after);
   }
 
   /** A workflow's branches, staged effects and journal, as {@code GET /v1/inspections} has them. */

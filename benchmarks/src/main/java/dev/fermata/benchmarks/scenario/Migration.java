@@ -116,10 +116,8 @@ final class Migration implements Scenario {
     long count = 0;
     for (String after = ""; after != null; ) {
       var page = client.list(filter, after);
-      if (page.path("silent").isEmpty()) {
-        count += page.path("workflows").size();
-        after = page.path("next").textValue();
-      }
+      count += page.path("workflows").size();
+      after = page.path("next").textValue();
     }
     return count;
   }

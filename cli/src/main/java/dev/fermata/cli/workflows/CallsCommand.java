@@ -76,7 +76,7 @@ public final class CallsCommand implements Callable<Integer> {
       Map<Listed, JsonNode> found) {
     var silent = new TreeSet<Integer>();
     for (var after = ""; after != null && found.size() <= limit; ) {
-      var page = client.calls(state, service, after);
+      var page = client.partialCalls(state, service, after);
       page.path("silent").forEach(shard -> silent.add(shard.asInt()));
       for (var call : page.path("calls")) {
         found.put(new Listed(call.path("workflow").asText(), call.path("key").asText()), call);

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the pages of a list of workflows. */
+/**
+ * Iterates over the pages of a list of workflows. During an outage it gives those of the shards
+ * that answer, and {@link #requireComplete} then fails the command.
+ */
 final class Listing {
   private static final int PAGES_BETWEEN_REPORTS = 100;
   private static final int MAX_TRIES = 5;
@@ -31,9 +34,9 @@ final class Listing {
   }
 
   List<JsonNode> nextPage() {
-    var page = client.list(filter, after);
+    var page = client.partialList(filter, after);
     for (int tries = 1; tries < maxTries && missesMoreShards(page); tries++) {
-      page = client.list(filter, after);
+      page = client.partialList(filter, after);
     }
     after = page.path("next").textValue();
     page.path("silent").forEach(shard -> silent.add(shard.asInt()));

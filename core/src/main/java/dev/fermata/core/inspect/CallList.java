@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot, so a call that is retried between two pages may be on both, but none is missed.
  *
  * @param next the cursor for the next page; null after the last
- * @param silent the shards whose calls are missing
+ * @param silent the shards whose calls are missing, which only {@link Coverage#PARTIAL} allows
  */
 public record CallList(List<CallReport> calls, @Nullable ByteString next, List<Integer> silent) {
   private static final Comparator<ListedCalls.Row> BY_KEY =

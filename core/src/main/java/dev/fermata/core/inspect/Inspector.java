@@ -18,6 +18,7 @@ import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketPage;
 import dev.fermata.core.tuple.Namespace;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -48,28 +49,34 @@ public final class Inspector {
     this.extractions = new Turns(loop, MAX_EXTRACTIONS);
   }
 
+  /** Lists a page of workflows from all shards. It fails if one of them does not answer. */
   public void list(Browse browse, Consumer<Outcome<Page>> then) {
+    list(browse, Coverage.ALL_SHARDS, then);
+  }
+
+  public void list(Browse browse, Coverage coverage, Consumer<Outcome<Page>> then) {
     if (!WorkflowListing.hasValidCursor(browse)) {
       var why = "'after' must be the 'next' of a page in the same order.";
       then.accept(new Outcome.Refused<>(Why.INVALID, why));
       return;
     }
-    list(browse, shareOf(browse.getLimit()), then);
+    list(browse, coverage, shareOf(browse.getLimit()), then);
   }
 
   /** Asks each shard for so many, and again for a whole page if that was too few. */
-  private void list(Browse browse, int ofEach, Consumer<Outcome<Page>> then) {
+  private void list(Browse browse, Coverage coverage, int ofEach, Consumer<Outcome<Page>> then) {
     askAllShards(
         browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.INTERNAL,
         InspectRequest.newBuilder().setBrowse(browse.toBuilder().setLimit(ofEach)),
         loop.timings().request().listTimeoutMillis,
+        coverage,
         result -> Page.of(result, browse, ofEach),
         outcome -> {
           switch (outcome) {
             case Outcome.Done<Optional<Page>>(var page) ->
                 page.ifPresentOrElse(
                     it -> then.accept(new Outcome.Done<>(it)),
-                    () -> list(browse, browse.getLimit(), then));
+                    () -> list(browse, coverage, browse.getLimit(), then));
             case Outcome.Refused<?>(var why, var detail) ->
                 then.accept(new Outcome.Refused<>(why, detail));
             case Outcome.Unknown<?>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
@@ -88,11 +95,16 @@ public final class Inspector {
 
   /** Lists the after-commit calls and cancellation notices that are not delivered. */
   public void calls(ListCalls list, Consumer<Outcome<CallList>> then) {
+    calls(list, Coverage.ALL_SHARDS, then);
+  }
+
+  public void calls(ListCalls list, Coverage coverage, Consumer<Outcome<CallList>> then) {
     var question = InspectRequest.newBuilder().setCalls(list);
     askAllShards(
         list.hasNamespace() ? Namespace.named(list.getNamespace()) : Namespace.DEFAULT,
         question,
         loop.timings().request().listTimeoutMillis,
+        coverage,
         result -> CallList.of(result, list.getLimit()),
         then);
   }
@@ -130,6 +142,7 @@ public final class Inspector {
         Namespace.INTERNAL,
         InspectRequest.newBuilder().setPulse(true),
         loop.timings().request().surveyTimeoutMillis,
+        Coverage.PARTIAL,
         Activity::of,
         then);
   }
@@ -181,6 +194,7 @@ public final class Inspector {
       Namespace asker,
       InspectRequest.Builder question,
       long timeoutMillis,
+      Coverage coverage,
       Function<ScatterGather.Result, T> summary,
       Consumer<Outcome<T>> then) {
     if (hasJoined(then)) {
@@ -192,9 +206,21 @@ public final class Inspector {
                   loop,
                   timeoutMillis,
                   question,
-                  result -> end.accept(new Outcome.Done<>(summary.apply(result)))),
+                  result ->
+                      end.accept(
+                          result.silent().isEmpty() || coverage == Coverage.PARTIAL
+                              ? new Outcome.Done<>(summary.apply(result))
+                              : incomplete(result.silent()))),
           then);
     }
+  }
+
+  private static <T> Outcome<T> incomplete(List<Integer> silent) {
+    return new Outcome.Unknown<>(
+        "Shards "
+            + silent
+            + " did not answer, so the page would lack their rows. Ask again, or add partial=true"
+            + " to list only the other shards.");
   }
 
   private <T> void extract(

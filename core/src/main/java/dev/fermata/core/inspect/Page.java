@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next the cursor for the next page, which may be set even after an empty page; null after
  *     the last
- * @param silent the shards whose workflows are missing
+ * @param silent the shards whose workflows are missing, which only {@link Coverage#PARTIAL} allows
  */
 public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
 

@@ -17,26 +17,35 @@ import java.util.stream.IntStream;
 
 /**
  * Sends one request to every shard, and collects the answers that arrive in time. It does not wait
- * for a shard that is known to be down.
+ * for a shard that is known to be down. If a shard has split meanwhile, it asks all shards again.
  */
 final class ScatterGather {
   /** The answers by shard, and the shards that gave none. */
   record Result(SortedMap<Integer, InspectResponse> answers, List<Integer> silent) {}
 
   private final Router router;
-  private final int shards;
+  private final InspectRequest question;
   private final Consumer<Result> then;
   private final SortedMap<Integer, InspectResponse> answers = new TreeMap<>();
   private final SortedMap<Integer, PendingRequest> unanswered = new TreeMap<>();
   private final Loop.Timer deadline;
   private final Loop.Timer check;
+  private int shards;
 
-  private ScatterGather(Router router, Loop loop, long timeoutMillis, Consumer<Result> then) {
+  /** Whether a shard has refused the request, since it knows of more shards than were asked. */
+  private boolean metSplit;
+
+  private ScatterGather(
+      Router router,
+      Loop loop,
+      long timeoutMillis,
+      InspectRequest question,
+      Consumer<Result> then) {
     this.router = router;
-    this.shards = router.shardMap().count();
+    this.question = question;
     this.then = then;
     this.deadline = loop.after(timeoutMillis, this::end);
-    this.check = loop.every(RpcTimings.TICK_MILLIS, this::endUnlessMoreMayAnswer);
+    this.check = loop.every(RpcTimings.TICK_MILLIS, this::advance);
   }
 
   static void ask(
@@ -45,9 +54,16 @@ final class ScatterGather {
       long timeoutMillis,
       InspectRequest.Builder question,
       Consumer<Result> then) {
-    var scatterGather = new ScatterGather(router, loop, timeoutMillis, then);
-    var request = Request.newBuilder().setInspect(question).setShards(scatterGather.shards).build();
-    IntStream.range(0, scatterGather.shards).forEach(shard -> scatterGather.ask(shard, request));
+    new ScatterGather(router, loop, timeoutMillis, question.build(), then).askAll();
+  }
+
+  private void askAll() {
+    unanswered.values().forEach(PendingRequest::cancel);
+    answers.clear();
+    metSplit = false;
+    shards = router.shardMap().count();
+    var request = Request.newBuilder().setInspect(question).setShards(shards).build();
+    IntStream.range(0, shards).forEach(shard -> ask(shard, request));
   }
 
   private void ask(int shard, Request request) {
@@ -57,20 +73,28 @@ final class ScatterGather {
             Groups.ofShard(shard),
             request,
             response -> {
-              // A shard that has just been split cannot answer for all its keys, and counts as
-              // silent.
               if (response.hasInspect()) {
                 answers.put(shard, response.getInspect());
               }
+              metSplit |= response.getShards() > shards;
               unanswered.remove(shard);
-              endUnlessMoreMayAnswer();
+              advance();
             }));
   }
 
-  private void endUnlessMoreMayAnswer() {
-    if (unanswered.keySet().stream().allMatch(it -> Outages.isDown(router, Groups.ofShard(it)))) {
+  private void advance() {
+    if (metSplit) {
+      // Otherwise this node's view still lacks the new shard, and a later tick looks again.
+      if (router.shardMap().count() > shards) {
+        askAll();
+      }
+    } else if (unanswered.keySet().stream().allMatch(this::isDown)) {
       end();
     }
+  }
+
+  private boolean isDown(int shard) {
+    return Outages.isDown(router, Groups.ofShard(shard));
   }
 
   private void end() {

@@ -82,7 +82,12 @@ final class CallRoutes {
             .setService(requireNonNullElse(exchange.parameter("service"), ""))
             .setAfter(cursor(exchange.parameter("after")))
             .setLimit(InspectRoutes.limit(exchange.parameter("limit")));
-    exchange.tenant().calls(list, exchange.whenDone(page -> exchange.answer(200, json(page))));
+    exchange
+        .tenant()
+        .calls(
+            list,
+            InspectRoutes.coverage(exchange),
+            exchange.whenDone(page -> exchange.answer(200, json(page))));
   }
 
   private void resolve(Exchange exchange, boolean discard, Stamp stamp) {

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.inspect.Coverage;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
@@ -44,7 +45,7 @@ final class InspectRoutes {
     var labels =
         exchange.labelsBeside(
             "state", "type", "prefix", "paused", "reason", "program", "since", "until", "order",
-            "after", "limit");
+            "after", "limit", "partial");
     var browse =
         Browse.newBuilder()
             .addAllLabels(labels)
@@ -65,7 +66,10 @@ final class InspectRoutes {
     }
     exchange
         .tenant()
-        .list(browse, answering(inspectionExecutor.forLists(), exchange, Reports::page));
+        .list(
+            browse,
+            coverage(exchange),
+            answering(inspectionExecutor.forLists(), exchange, Reports::page));
   }
 
   private void inspect(Exchange exchange) {
@@ -95,6 +99,11 @@ final class InspectRoutes {
         found ->
             executor.prepare(
                 exchange, () -> report.apply(found), json -> exchange.answer(200, json)));
+  }
+
+  static Coverage coverage(Exchange exchange) {
+    boolean partial = isOneOf(exchange, "partial", "true", "false", false);
+    return partial ? Coverage.PARTIAL : Coverage.ALL_SHARDS;
   }
 
   /** Reads a two-valued parameter: true for {@code yes}, and {@code otherwise} if it is absent. */

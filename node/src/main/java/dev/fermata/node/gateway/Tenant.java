@@ -9,6 +9,7 @@ import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
+import dev.fermata.core.inspect.Coverage;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.inspect.WorkflowExport;
@@ -156,12 +157,12 @@ final class Tenant {
     return backend.clients.shardOf(keyOrId);
   }
 
-  void list(Browse.Builder browse, Consumer<Outcome<Page>> then) {
-    backend.inspector.list(browse.setNamespace(namespace.name()).build(), then);
+  void list(Browse.Builder browse, Coverage coverage, Consumer<Outcome<Page>> then) {
+    backend.inspector.list(browse.setNamespace(namespace.name()).build(), coverage, then);
   }
 
-  void calls(ListCalls.Builder list, Consumer<Outcome<CallList>> then) {
-    backend.inspector.calls(list.setNamespace(namespace.name()).build(), then);
+  void calls(ListCalls.Builder list, Coverage coverage, Consumer<Outcome<CallList>> then) {
+    backend.inspector.calls(list.setNamespace(namespace.name()).build(), coverage, then);
   }
 
   void reservations(ListTickets.Builder list, Consumer<Outcome<TicketPage>> then) {

@@ -14,10 +14,10 @@ export function callsPage(filter) {
   ]);
 
   async function refresh() {
-    const list = (more) => get(`/v1/calls?${new URLSearchParams({ ...filter, ...more })}`);
-    const [page, failed] = await Promise.all([list({}), filter.state || filter.after ? { calls: [] } : list({ state: 'failed' })]);
+    const list = (more) => get(`/v1/calls?${new URLSearchParams({ ...filter, ...more, partial: true })}`);
+    const [page, failed] = await Promise.all([list({}), filter.state || filter.after ? { calls: [], silent: [] } : list({ state: 'failed' })]);
     const failedFirst = new Map([...failed.calls, ...page.calls].map((call) => [`${call.key} ${call.workflow}`, call]));
-    results.show({ ...page, calls: [...failedFirst.values()] });
+    results.show({ ...page, calls: [...failedFirst.values()], silent: [...new Set([...failed.silent, ...page.silent])] });
     return REFRESH_MILLIS;
   }
 

@@ -349,6 +349,7 @@ paths:
           schema: { type: string, enum: [newest, id] }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
+        - $ref: '#/components/parameters/Partial'
       responses:
         '200':
           description: Statuses, without their results and details.
@@ -392,6 +393,7 @@ paths:
         - { name: service, in: query, schema: { type: string } }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
+        - $ref: '#/components/parameters/Partial'
       responses:
         '200':
           description: One page.
@@ -1156,6 +1158,13 @@ components:
       in: query
       description: Do nothing unless the workflow is paused for this reason. `GET /v1/workflows?reason=` lists those.
       schema: { type: string, minLength: 1, examples: [conflict, restored] }
+    Partial:
+      name: partial
+      in: query
+      description: |
+        Leave out the shards that do not answer, and name them in `silent`. Without this, such a page is a 503,
+        so a client that follows `next` gets every row or an error.
+      schema: { type: boolean, default: false }
     Stamp:
       name: stamp
       in: query

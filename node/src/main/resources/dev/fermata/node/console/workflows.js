@@ -32,7 +32,7 @@ export function workflowsPage(filter) {
     let { after } = from;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
       const limit = Math.min(goal - rows.length, MOST_ROWS_A_PAGE);
-      const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit })}`);
+      const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit, partial: true })}`);
       rows.push(...page.workflows);
       page.silent.forEach((shard) => silent.add(shard));
       after = page.next;

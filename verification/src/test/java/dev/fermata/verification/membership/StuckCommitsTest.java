@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.inspect.CallList;
+import dev.fermata.core.inspect.Coverage;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.lane.Lane;
@@ -106,7 +109,7 @@ class StuckCommitsTest {
   }
 
   @Test
-  void aListDoesNotWaitForTheShardAndHasItAgainOnceItIsBack() {
+  void aPartialListDoesNotWaitForTheShardAndHasItAgainOnceItIsBack() {
     var dead = nodeOf(down);
     fleet.kill(dead);
     fleet.scheduler.runFor(20_000);
@@ -120,9 +123,27 @@ class StuckCommitsTest {
     assertThat(silentInAList()).isEmpty();
   }
 
+  @Test
+  void anyOtherListFailsRatherThanLeaveTheShardOut() {
+    fleet.kill(nodeOf(down));
+    var browse = Browse.newBuilder().setLimit(10).build();
+    var calls = ListCalls.newBuilder().setFailed(true).setLimit(10).build();
+    var named = "Shards [%d] did not answer".formatted(lane().router().shardOf(down));
+
+    // At first the node is not yet known to be down.
+    for (int round = 0; round < 2; round++) {
+      Outcome<Page> page = fleet.await(then -> lane().inspector().list(browse, then));
+      assertThat(page).isInstanceOf(Outcome.Unknown.class).asString().contains(named);
+      Outcome<CallList> listed = fleet.await(then -> lane().inspector().calls(calls, then));
+      assertThat(listed).isInstanceOf(Outcome.Unknown.class).asString().contains(named);
+      fleet.scheduler.runFor(20_000);
+    }
+  }
+
   private List<Integer> silentInAList() {
     var browse = Browse.newBuilder().setLimit(10).build();
-    Outcome<Page> page = fleet.await(then -> lane().inspector().list(browse, then));
+    Outcome<Page> page =
+        fleet.await(then -> lane().inspector().list(browse, Coverage.PARTIAL, then));
     return ((Outcome.Done<Page>) page).value().silent();
   }
 

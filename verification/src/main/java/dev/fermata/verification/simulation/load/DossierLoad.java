@@ -369,10 +369,6 @@ public final class DossierLoad {
         "a list",
         (lane, then) -> lane.inspector().list(browse, then),
         page -> {
-          if (!page.silent().isEmpty()) {
-            clients.later("a list of all shards", POLL_MILLIS, () -> page(browse, found, listed));
-            return;
-          }
           for (var status : page.workflows()) {
             if (found.put(status.getWorkflow(), status) != null
                 || !Labels.haveAll(status.getReport().getLabelsList(), browse.getLabelsList())) {

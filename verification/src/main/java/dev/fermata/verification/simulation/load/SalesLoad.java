@@ -175,7 +175,7 @@ final class SalesLoad {
         (lane, then) -> lane.inspector().list(all, then),
         page -> {
           page.workflows().forEach(run -> cancel(clients, run));
-          if (!page.workflows().isEmpty() || !page.silent().isEmpty()) {
+          if (!page.workflows().isEmpty()) {
             clients.later("the runs of " + trigger, POLL_MILLIS, () -> cancelAll(clients, trigger));
           }
         });
