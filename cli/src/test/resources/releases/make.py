@@ -23,7 +23,13 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 # A cluster remembers its addresses, so each fixture has a loopback address of its own.
-HOSTS = {"d5e6845": "127.77.2.1", "ed741bd2": "127.77.6.1", "c80dc072": "127.77.8.1", "5ddb48be": "127.77.9.1"}
+HOSTS = {
+    "d5e6845": "127.77.2.1",
+    "ed741bd2": "127.77.6.1",
+    "c80dc072": "127.77.8.1",
+    "5ddb48be": "127.77.9.1",
+    "804cb734": "127.77.10.1",
+}
 PORT, SERVICE_PORT = 15100, 15110
 # They take long enough for each replica to flush its state.
 LATE_TUPLES = 100
@@ -32,6 +38,7 @@ commit = sys.argv[1]
 host = HOSTS[commit]
 has_all_features = commit != "d5e6845"
 has_namespaces = commit not in ("d5e6845", "ed741bd2", "c80dc072")
+has_conversations = has_namespaces and commit != "5ddb48be"
 url = f"http://{host}:{PORT}"
 scratch = Path(tempfile.mkdtemp(prefix="fermata-release-"))
 build = Path(sys.argv[2]).resolve() if len(sys.argv) > 2 else scratch / "build"
@@ -79,8 +86,8 @@ def ask(method, path, body=None, namespace=None):
         return json.loads(response.read() or "null")
 
 
-def status(workflow):
-    return ask("GET", f"/v1/workflows/{urllib.parse.quote(workflow, safe='')}")
+def status(workflow, namespace=None):
+    return ask("GET", f"/v1/workflows/{urllib.parse.quote(workflow, safe='')}", None, namespace)
 
 
 def until(holds):
@@ -131,6 +138,30 @@ def book():
     assert reply == {"text": "a1 old-authorize aisle"}, reply
 
 
+def converse():
+    """Parks conversations before a rewind, in the middle of one, and in the pause after one."""
+
+    def talk(path, body):
+        return ask("PUT", path, body, "talking")
+
+    def say(workflow, message):
+        talk(f"/v1/workflows/{workflow}/mailboxes/decide/{message}", {"text": message})
+
+    deploy("Talking", "unused", "--namespace", "talking")
+    for workflow in ("agreeing", "agreeing-stale", "rewinding", "rewinding-stale", "conflicting"):
+        talk(f"/v1/transactions/price-{workflow}", {"put": [put("prices", workflow, {"amount": 900})]})
+        talk(f"/v1/workflows/{workflow}", {"type": "agree", "input": {"text": "ann"}})
+        until(lambda: status(workflow, "talking").get("progress"))
+        say(workflow, "yes")
+    for workflow in ("rewinding", "rewinding-stale", "conflicting"):
+        dearer = [put("prices", workflow, {"amount": 90000})] if workflow == "conflicting" else []
+        old = {"channel": "prices", "key": workflow, "match": {}}
+        talk(f"/v1/transactions/change-{workflow}", {"take": [old], "put": dearer})
+        say(workflow, "too")
+        until(lambda: status(workflow, "talking")["rewinds"] == 1)
+    until(lambda: status("conflicting", "talking").get("paused"))
+
+
 def keep_archive():
     """Packs it as the cluster's loss would leave it. The folders must not name a store that is gone."""
     fermata("archive", f"file:{archive}")
@@ -151,6 +182,8 @@ def fill():
         archive.mkdir()
         fermata("archive", f"file:{archive}")
         book()
+    if has_conversations:
+        converse()
     deploy("Stored", "shop")
     stock = [put("stock", f"i{n}", {"size": n, "note": "größe"}, n + 1) for n in range(30)]
     transact("stock", put=stock)

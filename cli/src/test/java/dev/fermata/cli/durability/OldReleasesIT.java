@@ -51,6 +51,7 @@ class OldReleasesIT {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int SHOP_PORT = 15110;
+  private static final Set<String> WITH_NAMESPACES = Set.of("5ddb48be", "804cb734");
 
   private record Call(String workflow, String operation, String key) {}
 
@@ -72,7 +73,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072", "5ddb48be"})
+  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
   void aBackupIsRestored(String release) throws IOException {
     openShop(release);
     var restore = Restore.of(FIXTURES.resolve(release).resolve("cluster.backup"));
@@ -85,7 +86,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
   void itsFoldersOpenInPlace(String release) throws IOException {
     unpack(release);
 
@@ -94,7 +95,7 @@ class OldReleasesIT {
 
   /** A state is durable only once it is flushed, so a stop can leave any part of a log to apply. */
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
   void soDoItsLogsAlone(String release) throws IOException {
     unpack(release);
     List.of("n1", "n2", "n3").forEach(it -> Commands.run("rm", "-r", dir + "/" + it + "/state"));
@@ -104,7 +105,7 @@ class OldReleasesIT {
 
   /** Its images are of empty shards, so this build applies all that the release had logged. */
   @ParameterizedTest
-  @ValueSource(strings = "5ddb48be")
+  @ValueSource(strings = {"5ddb48be", "804cb734"})
   void itsArchiveIsPromoted(String release) throws IOException {
     openShop(release);
     var archive = Files.createDirectory(dir.resolve("archive")).toString();
@@ -158,7 +159,7 @@ class OldReleasesIT {
     expectRewindsToRepeatNothing();
     expectAnOwedDeedToPause();
     expectOtherBytesToPause(release);
-    if (release.equals("5ddb48be")) {
+    if (WITH_NAMESPACES.contains(release)) {
       expectAnExpiredKeyToWaitForAnOperator();
     }
     expectAfterCommitCallsToBeDelivered();
@@ -166,8 +167,11 @@ class OldReleasesIT {
       expectTheFeed();
       expectTriggersToGoOn();
     }
-    if (release.equals("5ddb48be")) {
+    if (WITH_NAMESPACES.contains(release)) {
       expectTheBookingToGoOn();
+    }
+    if (release.equals("804cb734")) {
+      expectNoConversationToBuyAtAnotherPrice();
     }
     assertThat(calls).extracting(Call::operation).doesNotContain("quote", "pay");
   }
@@ -335,6 +339,34 @@ class OldReleasesIT {
         .containsOnly("capture");
   }
 
+  /** Each was shown a price of 900. The release left two of them in the middle of a rewind. */
+  private void expectNoConversationToBuyAtAnotherPrice() {
+    try (var talking = Client.of(cluster.urls(), new Credentials(null, null, "talking"))) {
+      var prices =
+          new Transaction()
+              .take("prices", "agreeing-stale", Map.of(), 1)
+              .put("prices", "agreeing-stale", Map.of("amount", 90_000), 1)
+              .put("prices", "rewinding", Map.of("amount", 900), 1)
+              .put("prices", "rewinding-stale", Map.of("amount", 90_000), 1);
+      assertThat(talking.transact("prices", prices).committed()).isTrue();
+      for (var id : List.of("agreeing", "agreeing-stale")) {
+        talking.ask(id, "decide", "too", said("too"), Duration.ZERO);
+      }
+      talking.admin().resume("conflicting");
+
+      assertThat(talking.result("agreeing", String.class)).isEqualTo("yes too at 900");
+      for (var id : List.of("agreeing-stale", "rewinding-stale", "conflicting")) {
+        var status = settled(talking, id);
+        assertThat(status.paused()).as("%s", status).isNotNull();
+        assertThat(status.paused().reason()).as(id).isEqualTo("conflict");
+      }
+      // Its price is back. A pause is safe too, since its earlier run cannot be replayed.
+      var rewinding = settled(talking, "rewinding");
+      assertThat(rewinding.running() ? rewinding.paused().reason() : rewinding.result().asText())
+          .isIn("yes too at 900", "conflict");
+    }
+  }
+
   private void approve(String id) {
     client.reply(facts.get("tokens").get(id).asText(), said("yes"));
   }
@@ -346,6 +378,10 @@ class OldReleasesIT {
   }
 
   private Status settled(String id) {
+    return settled(client, id);
+  }
+
+  private static Status settled(Client client, String id) {
     Await.require(
         id + " to end or pause",
         () -> {

@@ -29,9 +29,9 @@ public final class Formats {
   public static final String VERSION = "0.1.0";
 
   /** The oldest format that this build speaks. What an earlier release stored is converted. */
-  public static final int OLDEST = 10;
+  public static final int OLDEST = 11;
 
-  public static final int NEWEST = 10;
+  public static final int NEWEST = 11;
 
   private Formats() {}
 

@@ -15,7 +15,7 @@ import dev.fermata.replication.schema.StateHead;
  */
 public final class Lineage {
   /** The oldest format that this build speaks. It rises with each upgrade that stops all nodes. */
-  public static final int FORMAT = 10;
+  public static final int FORMAT = 11;
 
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
