@@ -245,7 +245,9 @@ public record Operation<Q extends Record, A extends Record>(
 
   /**
    * Uses another HTTP method than POST. That does not make it keyed: add {@link #keyed} to a GET, a
-   * PUT or a DELETE that is safe to repeat.
+   * PUT or a DELETE that is safe to repeat. A once call with side effects must be a POST or a
+   * PATCH, since a proxy may repeat any other method. A deploy refuses other such calls if it can
+   * see them, and otherwise the workflow is paused before the call is sent.
    */
   public <R extends Q> Operation<R, A> method(String method) {
     if (!method.matches("[A-Z]{1,20}") || method.equals("CONNECT")) {

@@ -17,9 +17,11 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * @param owner the name of the host's class
  * @param method {@code <init>} for a constructor
  * @param literals the trailing arguments that are string or class literals
+ * @param firstArgument where that argument comes from, if its type is one of the host's
  */
-public record HostCall(Location location, String owner, String method, List<Object> literals) {
-  static HostCall of(ClassNode caller, MethodInsnNode call) {
+public record HostCall(
+    Location location, String owner, String method, List<Object> literals, Origin firstArgument) {
+  static HostCall of(ClassNode caller, MethodInsnNode call, Origin firstArgument) {
     var literals = new ArrayList<>();
     int arguments = Type.getArgumentCount(call.desc);
     for (var at = call.getPrevious(); literals.size() < arguments; at = at.getPrevious()) {
@@ -30,14 +32,18 @@ public record HostCall(Location location, String owner, String method, List<Obje
       }
     }
     return new HostCall(
-        Code.locationOf(caller, call), Code.readable(call.owner), call.name, literals);
+        Code.locationOf(caller, call),
+        Code.readable(call.owner),
+        call.name,
+        literals,
+        firstArgument);
   }
 
   /** Returns this call with its class literals loaded. */
   HostCall loadedBy(ClassLoader loader) {
     var loaded =
         literals.stream().map(value -> value instanceof Type type ? load(type, loader) : value);
-    return new HostCall(location, owner, method, loaded.toList());
+    return new HostCall(location, owner, method, loaded.toList(), firstArgument);
   }
 
   private static Object load(Type type, ClassLoader loader) {

@@ -248,13 +248,14 @@ public final class Loader {
     }
   }
 
-  private void takeNotes(ClassNode type) {
+  private void takeNotes(ClassNode type) throws AnalyzerException {
     for (MethodNode method : type.methods) {
+      var origins = new Origins(host, type, method);
       for (var instruction : method.instructions) {
         if (instruction instanceof LdcInsnNode constant && constant.cst instanceof String literal) {
           literals.add(literal);
         } else if (instruction instanceof MethodInsnNode call && host.offers(call.owner)) {
-          hostCalls.add(HostCall.of(type, call));
+          hostCalls.add(HostCall.of(type, call, origins.ofFirstArgument(call)));
         } else if (!known.isLibrary(type.name) && instruction instanceof MethodInsnNode call) {
           libraryUses.computeIfAbsent(call.owner, _ -> Code.locationOf(type, call));
         } else if (!known.isLibrary(type.name) && instruction instanceof FieldInsnNode field) {

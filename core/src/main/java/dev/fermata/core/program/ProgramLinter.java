@@ -43,6 +43,7 @@ public final class ProgramLinter {
     fields = fieldsByChannel(program);
     program.apiCalls().forEach(this::read);
     errors.addAll(program.mailboxes().errors());
+    errors.addAll(new OnceDeedCheck(program).errors());
     program.workflowMethods().forEach(this::checkWorkflow);
     program.classes().forEach(this::checkRequests);
     compareServices(given, known);

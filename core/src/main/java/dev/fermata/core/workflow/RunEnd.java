@@ -141,6 +141,10 @@ final class RunEnd {
     }
 
     if (goesOn && !run.ledger().isOnTrial()) {
+      var refusal = calls.refusedOnceDeed();
+      if (refusal != null) {
+        return paused(refusal);
+      }
       var conflict = conflicts().beforeAsking();
       if (conflict != null) {
         return conflict(conflict);

@@ -6,6 +6,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.core.schema.BorrowToken;
+import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
 import dev.fermata.node.loop.LaneLoop;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpCallTransport implements CallTransport {
   private static final long SWEEP_MILLIS = 250;
-
-  /** A proxy may repeat a request with an idempotent method (RFC 9110, 9.2.2), and Squid does. */
-  private static final Set<String> NOT_IDEMPOTENT = Set.of("POST", "PATCH");
 
   /** Calls of different kinds share no connections. */
   private enum Kind {
@@ -209,7 +206,7 @@ public final class HttpCallTransport implements CallTransport {
   }
 
   private Route routeOf(Post post) {
-    boolean needsTunnel = post.once() && !NOT_IDEMPOTENT.contains(post.method());
+    boolean needsTunnel = post.once() && OnceDeeds.isRepeatable(post.method());
     return routeOf(new Service(post.service(), post.baseUrl(), Kind.of(post), needsTunnel));
   }
 

@@ -23,6 +23,7 @@ import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.service.Retries;
 import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayList;
@@ -323,7 +324,11 @@ public final class Caller {
     grant.group.unanswered++;
     var service = grant.intent.getService();
     var baseUrl = router.view().getServicesMap().get(service);
-    if (baseUrl != null) {
+    if (OnceDeeds.isRefused(grant.intent)) {
+      // An earlier release has recorded it. It waits unsent until a migration makes it keyed.
+      var why = OnceDeeds.explain(grant.intent.getHttp().getMethod());
+      grant.group.report(grant.intent, answerOf(grant, new CallTransport.Broken(why, true)));
+    } else if (baseUrl != null) {
       post(grant, baseUrl);
     } else if (grant.intent.getDetached()) {
       var unsent = new CallTransport.Broken("it has no address", true);
