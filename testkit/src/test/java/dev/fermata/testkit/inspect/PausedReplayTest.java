@@ -1,0 +1,60 @@
+package dev.fermata.testkit.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Mailbox;
+import dev.fermata.api.Workflow;
+import dev.fermata.core.inspect.Replay;
+import dev.fermata.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code fermata replay} and {@code fermata show} both rest on this replay. */
+class PausedReplayTest {
+  static final class Offers {
+    record Price(long cents) {}
+
+    static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("");
+    static final Mailbox<Price, Price> ACCEPT = Mailbox.of("accept", Price.class, Price.class);
+
+    @Workflow
+    static Price offer(Flow flow, Price input) {
+      var price = flow.read(PRICES);
+      flow.publish(price);
+      flow.receive(ACCEPT);
+      flow.sleep(Duration.ofHours(1));
+      return price;
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = SEPARATE_THREAD)
+  void aWorkflowThatIsPausedOverAReplyReplaysAndShowsItsBranches(@TempDir Path folder)
+      throws IOException {
+    var old = new Offers.Price(900);
+    var cluster = TestCluster.of(Offers.class);
+    cluster.put(Offers.PRICES, old);
+    var run = cluster.start("offer", old);
+    assertThat(run.progress(Offers.Price.class)).isEqualTo(old);
+    cluster.take(Offers.PRICES, old, 1);
+    cluster.put(Offers.PRICES, new Offers.Price(901));
+    run.send(Offers.ACCEPT, "1", old);
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    run.recording().write(folder.resolve("journal"));
+
+    var replay = Replay.of(Replay.parse(Files.readAllBytes(folder.resolve("journal"))), 10);
+
+    assertThat(replay.difference()).isEmpty();
+    assertThat(replay.run().summary().branches()).hasSize(1);
+    assertThat(replay.run().summary().journal().getFirst().outcome()).contains("cents");
+  }
+}
