@@ -58,6 +58,9 @@ final class AskedQuestions {
 
   /** Sees each event, also beyond the replay. */
   void note(Branch branch, Event next) {
+    if (execution.isReplaying()) {
+      reports.noteEvent(execution.journal().position());
+    }
     if (!isReply(branch, next)) {
       return;
     } else if (!execution.isReplaying()) {
@@ -118,7 +121,7 @@ final class AskedQuestions {
     var run = execution.interpreter();
     var memo = run.transcript().keyOfAChangedReport();
     if (!migration.getAllowRepeats()
-        && reports.lackThePresentOne()
+        && reports.differBeforeALaterReply()
         && run.calls().answerTo(memo) == null) {
       verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
     }

@@ -20,6 +20,7 @@ final class ShownReports {
   static final long NEXT_REPLY = -1;
 
   private static final long AT_REST = -2;
+  private static final long ALL_ALONG = -3;
   private static final String PROGRESS = "";
 
   private final Execution execution;
@@ -29,6 +30,12 @@ final class ShownReports {
   private final Map<Long, Long> atReplies = new TreeMap<>();
   private final Map<String, Long> atHome;
   private boolean hasShownThat;
+
+  /** A hash of each change of the report along the journal, and of the event that followed it. */
+  private long allAlong;
+
+  private SelfReport lastReport = SelfReport.getDefaultInstance();
+  private long lastShown;
 
   ShownReports(Execution execution, MigrationQuestion migration) {
     this.execution = execution;
@@ -41,16 +48,27 @@ final class ShownReports {
         () -> hasShownThat = hasShownThat || present().entrySet().containsAll(atHome.entrySet());
   }
 
-  void noteReply(long event) {
-    if (isOld) {
-      names.addAll(present().keySet());
+  /** A reply can be put or sent at any event, and be taken under a later report. */
+  void noteEvent(long event) {
+    var report = execution.interpreter().reporter().report();
+    if (!report.equals(lastReport)) {
+      lastReport = report;
+      learnNames();
+      long shown = hashOfKnownNames();
+      allAlong = shown == lastShown ? allAlong : Keys.mix(Keys.mix(allAlong, event), shown);
+      lastShown = shown;
     }
+  }
+
+  void noteReply(long event) {
+    learnNames();
     atReplies.put(event, hashOfKnownNames());
   }
 
   void addTo(MigrationBaseline.Builder baseline) {
     if (baseline.getReplayed() && !execution.hasFailed()) {
       noteReply(AT_REST);
+      atReplies.put(ALL_ALONG, allAlong);
     }
     baseline.putAllReportsAtReplies(atReplies).addAllReportNames(names);
     baseline.setLacksShownReport(baseline.getReplayed() && !hasShownThat);
@@ -64,12 +82,20 @@ final class ShownReports {
   }
 
   /**
-   * Whether the new program, once it has run, has never shown the home's report, or replaces it.
+   * Whether a reply that is still to be taken may be to a report that the new program lacks: it has
+   * never shown the home's report, replaces it, or has shown another at some event.
    */
-  boolean lackThePresentOne() {
+  boolean differBeforeALaterReply() {
     long atRest = hashOfKnownNames();
     return (!hasShownThat && !old.getLacksShownReport())
+        || old.getReportsAtRepliesOrDefault(ALL_ALONG, allAlong) != allAlong
         || (!atHome.isEmpty() && old.getReportsAtRepliesOrDefault(AT_REST, atRest) != atRest);
+  }
+
+  private void learnNames() {
+    if (isOld) {
+      names.addAll(present().keySet());
+    }
   }
 
   private long hashOfKnownNames() {

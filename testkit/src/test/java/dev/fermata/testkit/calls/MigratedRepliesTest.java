@@ -1,7 +1,6 @@
 package dev.fermata.testkit.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.schema.Status;
 import java.nio.file.Path;
@@ -185,9 +184,8 @@ class MigratedRepliesTest {
     assertThat(versions.cluster.status("w").getPaused().getReason()).isEqualTo("conflict");
   }
 
-  /** Bug 1663. Like a {@code KnownBug}, which this module cannot use, it fails once fixed. */
   @Test
-  void knownBugAnUntakenTupleOutlastsAFixOfAnEarlierReport() {
+  void anUntakenTupleIsInDoubtAfterAFixOfAnEarlierReport() {
     start(
         """
         flow.publish(new Note(PRICE));
@@ -201,9 +199,8 @@ class MigratedRepliesTest {
     reply(By.TUPLE);
     versions.cluster.pass(Duration.ofHours(1));
     migrateAndAnswer();
-    var price = versions.cluster.result("w");
 
-    assertThatThrownBy(() -> assertThat(price).isEqualTo("900")).hasMessageContaining("5000");
+    assertThat(versions.cluster.status("w").getPaused().getReason()).isEqualTo("conflict");
   }
 
   @Test
