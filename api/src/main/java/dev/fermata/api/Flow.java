@@ -99,6 +99,18 @@ public interface Flow {
   @Waits
   long count(Pattern<?> pattern);
 
+  /**
+   * Looks at one tuple that matches now, without binding the workflow to it. It never waits for a
+   * tuple and claims nothing, so no later change rewinds the workflow. What it saw is recorded, and
+   * this branch sees the same again after a rewind, a migration or a failover.
+   *
+   * <p>It sees what a client would: every acknowledged commit, and none of this workflow's staged
+   * puts and takes. On a private channel it is the same as {@link #tryRead(Pattern)}. To depend on
+   * the tuple after all, call {@code tryRead(channel.exactly(tuple))}.
+   */
+  @Waits
+  <T extends Record> Optional<T> peek(Pattern<T> pattern);
+
   /** Waits for a join or a choice. */
   @Waits
   Matched await(Match match);

@@ -69,7 +69,10 @@ final class LimitsPage {
               List.of(
                   count("Waits", Budget.EVENTS.most(), HALTED),
                   count("Branches that are not yet joined", Budget.BRANCHES.most(), HALTED),
-                  count("Calls, timers and readings of the clock", Budget.CALLS.most(), HALTED),
+                  count(
+                      "Calls, timers, peeks and readings of the clock",
+                      Budget.CALLS.most(),
+                      HALTED),
                   bytes("Answers", Budget.ANSWER_BYTES.most(), HALTED),
                   bytes("Requests that are open at once", Budget.UNSENT_BYTES.most(), HALTED),
                   bytes("One request, input or result", Budget.MESSAGE_BYTES.most(), HALTED),

@@ -304,6 +304,12 @@ final class Run {
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
       return;
     }
+    if (find.getPeek()) {
+      Runnable tooCostly = () -> giveUpUnlessStale(Endings.TOO_COSTLY);
+      spaceReads.peek(
+          find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooCostly)));
+      return;
+    }
     if (retrial.readsAtPosition()) {
       Consumer<Found> give = page -> give(execution, retrial.found(page));
       cancelRequest =

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,8 @@ final class SpaceReads {
       var find = finds.get(i);
       ask(
           find,
-          page -> {
-            pages[index] = page;
+          response -> {
+            pages[index] = response.getFound();
             if (--unanswered == 0) {
               then.accept(List.of(pages));
             }
@@ -80,7 +81,18 @@ final class SpaceReads {
     }
   }
 
-  private void ask(Find find, Consumer<Found> then) {
+  /** Gives nothing if the shard finds the pattern too costly, since no check would tell later. */
+  void peek(Find find, Consumer<Optional<Found>> then) {
+    ask(
+        find,
+        response ->
+            then.accept(
+                response.getChecked().getTooCostly()
+                    ? Optional.empty()
+                    : Optional.of(response.getFound())));
+  }
+
+  private void ask(Find find, Consumer<SpaceResponse> then) {
     Consumer<SpaceResponse> answered =
         response -> {
           pending.remove(find);
@@ -91,7 +103,7 @@ final class SpaceReads {
           }
           speculativeReads.learn(find, response.getFound());
           refusedTakes.saw(find, response.getFound());
-          then.accept(response.getFound());
+          then.accept(response);
         };
     pending.put(
         find, router.askSpace(shardOf(find), SpaceRequest.newBuilder().setFind(find), 0, answered));

@@ -10,7 +10,7 @@ public enum Budget {
   /** Computation, as {@link Interpreter#computeUnits} counts it. */
   COMPUTATION(1_000_000, "units of computing (some seconds)", "Move heavy work to a service."),
   BRANCHES(10_000, "branches that are not joined", "Fork them in batches."),
-  CALLS(20_000, "calls, timers and readings of the clock", "Go on in another workflow."),
+  CALLS(20_000, "calls, timers, peeks and readings of the clock", "Go on in another workflow."),
   /** Their home keeps them all, since a released key must never be sent again. */
   PREPARES(5_000, "prepares in all its runs", "Keep what often changes out of their requests."),
   /** After-commit calls and starts. */
@@ -20,7 +20,7 @@ public enum Budget {
   UNSENT_BYTES(8 << 20, "bytes of requests that are open at once", "Call in batches."),
   ANSWER_BYTES(
       Limits.MAX_ANSWER_BYTES,
-      "bytes of outside answers",
+      "bytes of outside answers and peeked tuples",
       "Have services answer with a reference."),
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),

@@ -48,6 +48,7 @@ public final class Descriptions {
       case Wait.Sleeping(var timer) ->
           new Need("sleep", timer.getTimeoutMillis() + " ms", null, at);
       case Wait.ReadingClock _ -> new Need("now", "the clock", null, at);
+      case Wait.Peeking peek -> new Need("peek", pattern(peek.want().pattern()), null, at);
       case Wait.Joining(var members, var quorum, int enough) -> {
         var share = quorum == Wait.Joining.Quorum.FIRST ? enough + " of " : "";
         yield new Need("join", share + branches(members), null, at);
@@ -75,6 +76,7 @@ public final class Descriptions {
       }
       case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";
       case NOW -> Instant.ofEpochMilli(event.getWallMillis()).toString();
+      case PEEK -> event.getPeeked().isEmpty() ? "no match" : clip(event.getPeeked());
       case EXPIRE -> "its time is up";
       case RENAME -> "it goes on under another key, after a rewind";
       case SLEEP, JOIN, RECEIVE, UNRECOGNIZED -> "";

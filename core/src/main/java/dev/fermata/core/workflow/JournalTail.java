@@ -215,6 +215,7 @@ final class JournalTail {
         && event.getFinding().equals(details.getFinding())
         && event.getWallMillis() == details.getWallMillis()
         && event.getName().equals(details.getName())
+        && event.getPeeked().equals(details.getPeeked())
         && event.getLost() == details.getLost();
   }
 

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.IntentOrBuilder;
 final class Keys {
   private static final int KEY_BYTES = 16;
   private static final ByteString LASTING = ByteString.copyFromUtf8("last");
+  private static final ByteString PEEK = ByteString.copyFromUtf8("peek");
 
   private Keys() {}
 
@@ -47,10 +48,23 @@ final class Keys {
   }
 
   static boolean isLasting(ByteString key) {
+    return isMarked(key, LASTING);
+  }
+
+  /** Marks a peek's memo. It holds a tuple, so it counts towards the limit on answers. */
+  static ByteString ofPeek(ByteString key) {
+    return key.substring(0, KEY_BYTES - PEEK.size()).concat(PEEK);
+  }
+
+  static boolean isOfPeek(ByteString key) {
+    return isMarked(key, PEEK);
+  }
+
+  private static boolean isMarked(ByteString key, ByteString mark) {
     // Every answer comes by here, and endsWith would allocate.
-    int from = key.size() - LASTING.size();
-    for (int i = 0; i < LASTING.size(); i++) {
-      if (from < 0 || key.byteAt(from + i) != LASTING.byteAt(i)) {
+    int from = key.size() - mark.size();
+    for (int i = 0; i < mark.size(); i++) {
+      if (from < 0 || key.byteAt(from + i) != mark.byteAt(i)) {
         return false;
       }
     }

@@ -85,6 +85,6 @@ final class KnownCall {
 
   /** What it counts towards the limit on answers. */
   long bytes() {
-    return answer == null || facts == null ? 0 : Limits.bytesOf(answer);
+    return answer == null || (facts == null && !Keys.isOfPeek(key)) ? 0 : Limits.bytesOf(answer);
   }
 }

@@ -123,13 +123,25 @@ final class Mailroom {
     return new Message<Record, Record>(mailbox, message.getEnvelope().getId(), body);
   }
 
+  /**
+   * Returns the record of a message that the program holds. Throws if the program has made it up.
+   *
+   * @param isRestoring whether it comes from a checkpoint, which may not have said yet what was
+   *     delivered
+   */
+  Answer received(String mailbox, String id, boolean isRestoring) {
+    var key = Mail.keyOf(interpreter.start().getSecret(), mailbox, id);
+    var known = calls.answerTo(key);
+    if (known == null
+        || (!isRestoring && known.getEnvelope().getNumber() >= deliveredTo(mailbox))) {
+      throw new IllegalArgumentException("No message '" + id + "' has been received.");
+    }
+    return known;
+  }
+
   /** Returns the deed that answers a message, without its key. */
   Intent.Builder reply(Message<?, ?> message, ByteString json, boolean refuses) {
-    var key = Mail.keyOf(interpreter.start().getSecret(), message.mailbox(), message.id());
-    var known = calls.answerTo(key);
-    if (known == null || known.getEnvelope().getNumber() >= deliveredTo(message.mailbox())) {
-      throw new IllegalArgumentException("No message '" + message.id() + "' has been received.");
-    }
+    var key = received(message.mailbox(), message.id(), false).getCall();
     answered = answered.isEmpty() ? new LinkedHashSet<>() : answered;
     if (!answered.add(Keys.number(key))) {
       throw new IllegalStateException("The message '" + message.id() + "' is answered already.");

@@ -75,6 +75,8 @@ sealed interface Wait {
 
   record ReadingClock(ByteString memo) implements Wait {}
 
+  record Peeking(Want want, Match.Want<?> asked, ByteString memo) implements Wait {}
+
   /**
    * @param members the sibling branches to join
    * @param enough how many successes end a wait for the {@link Quorum#FIRST}
@@ -97,6 +99,7 @@ sealed interface Wait {
       case Matching _ -> Event.Verb.MATCH;
       case Sleeping _ -> Event.Verb.SLEEP;
       case ReadingClock _ -> Event.Verb.NOW;
+      case Peeking _ -> Event.Verb.PEEK;
       case Joining _, Closing _ -> Event.Verb.JOIN;
     };
   }
@@ -114,6 +117,7 @@ sealed interface Wait {
       }
       case Sleeping(var timer) -> timer.getCall().hashCode();
       case ReadingClock(var memo) -> memo.hashCode();
+      case Peeking peek -> peek.want().digest();
       case Joining(var members, _, int enough) ->
           31 * (members.isEmpty() ? 0 : members.getFirst().number()) + enough;
       case Closing _ -> 0;
@@ -124,6 +128,8 @@ sealed interface Wait {
   default String subject() {
     if (this instanceof Calling calling) {
       return calling.intent().getOperation();
+    } else if (this instanceof Peeking peek) {
+      return Namespace.localName(peek.want().channel().getName());
     }
     var shared = this instanceof Matching matching ? Want.firstShared(matching.wants()) : null;
     return shared == null ? "" : Namespace.localName(shared.channel().getName());
@@ -135,7 +141,7 @@ sealed interface Wait {
       case Calling calling -> calling.intent();
       case Sleeping sleeping -> sleeping.timer();
       case Matching matching -> matching.blocking() ? matching.timer() : null;
-      case ReadingClock _, Joining _, Closing _ -> null;
+      case ReadingClock _, Peeking _, Joining _, Closing _ -> null;
     };
   }
 
@@ -146,7 +152,7 @@ sealed interface Wait {
       case Calling calling -> new Calling(intent, calling.answerType());
       case Sleeping _ -> new Sleeping(intent);
       case Matching it -> new Matching(it.wants(), it.asked(), it.form(), it.blocking(), intent);
-      case ReadingClock _, Joining _, Closing _ -> this;
+      case ReadingClock _, Peeking _, Joining _, Closing _ -> this;
     };
   }
 }

@@ -1559,7 +1559,7 @@ components:
       type: [object, 'null']
       required: [verb, subject, request, at]
       properties:
-        verb: { type: string, enum: [call, match, sleep, now, join, message, reply, refuse] }
+        verb: { type: string, enum: [call, match, peek, sleep, now, join, message, reply, refuse] }
         subject: { type: string }
         request: { type: [string, 'null'] }
         deadline: { type: [string, 'null'], format: date-time, description: When the wait times out. }

@@ -34,6 +34,7 @@ class GrantsTest {
   @CsvSource({
     "read, read take",
     "count, read take",
+    "peek, read take",
     "put, put",
     "take, take",
     "takeAll, take",

@@ -31,6 +31,11 @@ final class Shopper {
   }
 
   @Workflow
+  public static boolean peek(Flow flow, Unit input) {
+    return flow.peek(STOCK.at("i7")).isPresent();
+  }
+
+  @Workflow
   public static void put(Flow flow, Unit input) {
     flow.put(STOCK.at("i7"), input);
   }
