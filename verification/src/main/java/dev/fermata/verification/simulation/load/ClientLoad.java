@@ -297,7 +297,7 @@ public final class ClientLoad {
     var order = new Submission(fleet, clients, random, submission, this::onEnded);
     order.whenPaused(paused -> repairs.onPaused(order, paused));
     orders.add(order);
-    repairs.onSubmitted(submission);
+    repairs.onSubmitted(order);
     order.submit();
     return order;
   }

@@ -29,6 +29,7 @@ import java.util.function.Function;
  */
 final class ImprovisationModel implements Model {
   static final String TYPE = "improvise";
+  static final String RECUE = "recue";
 
   static WorkflowEffects recue(WorkflowEvidence ended) {
     var next = Models.input(ended, Cue.class);

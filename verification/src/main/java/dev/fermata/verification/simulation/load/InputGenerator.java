@@ -330,7 +330,8 @@ final class InputGenerator {
 
   private Item recue(String key) {
     int present = random.between(0, (1 << Improvisations.ITEMS) - 1);
-    return new Item("recue", (Dated) now -> new Improvisations.Cue(key, present, now));
+    return new Item(
+        ImprovisationModel.RECUE, (Dated) now -> new Improvisations.Cue(key, present, now));
   }
 
   Item report(long pauseMillis) {

@@ -31,7 +31,7 @@ public final class Models {
     models.put("bump", new Increments());
     models.put(ImprovisationModel.TYPE, new ImprovisationModel());
     models.put(CorrespondenceModel.TYPE, new CorrespondenceModel());
-    models.put("recue", committed(ImprovisationModel::recue));
+    models.put(ImprovisationModel.RECUE, committed(ImprovisationModel::recue));
     models.put(SeatingModel.TYPE, new SeatingModel());
     models.put("swap", Models::swap);
     models.put("lodge", committed(Models::lodge));

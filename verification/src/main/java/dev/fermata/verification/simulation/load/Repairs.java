@@ -27,7 +27,6 @@ import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +65,7 @@ final class Repairs {
   private final Set<Submission> considered = new HashSet<>();
 
   private final List<Submission> movable = new ArrayList<>();
-  private final Map<Integer, Integer> signals = new HashMap<>();
+  private final ReplyPauses replyPauses = new ReplyPauses();
 
   /** The first version was deployed at the first try, so no repeat of that can come later. */
   private boolean firstDeployIsOver;
@@ -102,13 +101,8 @@ final class Repairs {
     }
   }
 
-  /** Counts the signals that have set out for each score. */
-  void onSubmitted(Event.Submission submission) {
-    if (submission.type().equals(Event.Submission.TRANSACTION)) {
-      Json.parse(submission.input())
-          .findValues("score")
-          .forEach(it -> signals.merge(it.asInt(), 1, Integer::sum));
-    }
+  void onSubmitted(Submission order) {
+    replyPauses.onSubmitted(order);
   }
 
   void perhapsIntervene(Submission order) {
@@ -148,9 +142,9 @@ final class Repairs {
       }
       migrate(order);
     } else if (paused.getReason().equals(Conflicts.REASON)
-        && (mayConflict(order) || mayDoubt(order, paused))) {
+        && (mayConflict(order) || (isOverAReply(paused) && replyPauses.hasReason(order)))) {
       if (!held.contains(order) && considered.add(order)) {
-        clients.later("a conflict", random.scale(1, 500), () -> settle(order));
+        clients.later("a conflict", random.scale(1, 500), () -> settle(order, paused));
       }
     } else if (!isExpected(paused.getReason())) {
       world.fail(Check.HONEST_ANSWERS, "%s was paused: %s".formatted(order.id, paused.getDetail()));
@@ -192,21 +186,12 @@ final class Repairs {
     };
   }
 
-  /**
-   * A pause over a reply needs a signal that can be one, and a run that differs from an earlier
-   * one. Where no cue makes a difference, only another signal can, by going to another wait.
-   */
-  private boolean mayDoubt(Submission order, Paused paused) {
-    if (!paused.getDetail().contains(Conflicts.OVER_A_REPLY)
-        || !order.submission.type().equals(ImprovisationModel.TYPE)) {
-      return false;
-    }
-    var score = Json.parse(order.submission.input(), Improvisations.Score.class);
-    return signals.getOrDefault(score.id(), 0) >= (Composer.isSteady(score) ? 2 : 1);
+  private static boolean isOverAReply(Paused paused) {
+    return paused.getDetail().contains(Conflicts.OVER_A_REPLY);
   }
 
   /** A plain resume must only lead to the same conflict. */
-  private void settle(Submission order) {
+  private void settle(Submission order, Paused paused) {
     considered.remove(order);
     if (order.outcome() != null || held.contains(order)) {
       return;
@@ -219,12 +204,12 @@ final class Repairs {
         (lane, then) -> lane.admin().newStamp(then),
         outcome -> {
           if (outcome instanceof Outcome.Done<Stamp>(var stamp)) {
-            resume(order, stamp, random.chance(0.8));
+            resume(order, paused, stamp, random.chance(0.8));
           }
         });
   }
 
-  private void resume(Submission order, Stamp stamp, boolean waives) {
+  private void resume(Submission order, Paused paused, Stamp stamp, boolean waives) {
     if (waives) {
       world.reach(CoveragePoint.WAIVER);
       world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
@@ -234,7 +219,24 @@ final class Repairs {
         (lane, then) ->
             lane.clientService()
                 .intervene(resume.ifPausedAs(Conflicts.REASON).stamped(stamp), then),
-        _ -> {});
+        outcome -> {
+          if (waives
+              && isOverAReply(paused)
+              && outcome instanceof Outcome.Done<Status>(var status)
+              && status.getTookEffect()) {
+            onWaivedOverAReply(order, paused);
+          }
+        });
+  }
+
+  private void onWaivedOverAReply(Submission order, Paused paused) {
+    world.reach(CoveragePoint.WAIVED_REPLY);
+    if (!replyPauses.countWaived(order) && !mayConflict(order)) {
+      world.fail(
+          Check.HONEST_ANSWERS,
+          "%s was paused more often than its data changed: %s"
+              .formatted(order.id, paused.getDetail()));
+    }
   }
 
   private void pause(Submission order) {

@@ -9,7 +9,6 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.service.Prepares;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.verification.history.Json;
 import dev.fermata.verification.simulation.programs.Tenants;
@@ -95,11 +94,12 @@ final class Team {
 
   private void start(String id, Tenants.Invoice invoice) {
     var input = LargeChannel.canonical(invoice);
+    long startedAtMillis = world.scheduler.millis();
     clients.<Status>expectSuccess(
         "the start of " + label(id),
         (lane, then) -> lane.clientService().start(id, namespace.stored("bill"), input, "", then),
         _ -> {
-          follow(id);
+          follow(id, startedAtMillis);
           clients.later("an approval", random.scale(1, 3_000), () -> approve(id));
         });
   }
@@ -129,7 +129,9 @@ final class Team {
     }
   }
 
-  private void follow(String id) {
+  /** Any pause that it finds has begun after {@code runningAtMillis}. */
+  private void follow(String id, long runningAtMillis) {
+    long askedAtMillis = world.scheduler.millis();
     clients.<Status>expectSuccess(
         "the end of " + label(id),
         (lane, then) -> lane.clientService().status(id, 1_000, then),
@@ -139,20 +141,22 @@ final class Team {
             return;
           }
           if (status.hasPaused()) {
-            resume(id, status);
+            resume(id, status, runningAtMillis);
           }
-          clients.later("the end of " + label(id), random.between(1, 300), () -> follow(id));
+          long running = status.hasPaused() ? runningAtMillis : askedAtMillis;
+          clients.later(
+              "the end of " + label(id), random.between(1, 300), () -> follow(id, running));
         });
   }
 
-  private void resume(String id, Status status) {
+  private void resume(String id, Status status, long runningAtMillis) {
     var reason = status.getPaused().getReason();
     boolean hasCause =
         switch (reason) {
           case "forbidden" -> !isTrusted;
           case "restored" -> origin != Origin.FOUNDING;
           case "key-expired" -> world.clockJumpsMillis() > Duration.ofHours(23).toMillis();
-          case "no-vote" -> world.longestWaitForACutMillis() >= Prepares.VOTE_TIMEOUT.toMillis();
+          case "no-vote" -> world.mayHaveStarvedAVoteAfter(runningAtMillis);
           default -> false;
         };
     if (!hasCause) {

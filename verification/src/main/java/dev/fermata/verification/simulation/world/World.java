@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.world;
 
+import dev.fermata.core.service.Prepares;
 import dev.fermata.memory.Scheduler;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.History;
@@ -28,7 +29,7 @@ public final class World {
   private History history = new History();
   private long digest;
   private long clockJumpsMillis;
-  private long longestWaitForACutMillis;
+  private long lastLongWaitForACutAtMillis = Long.MIN_VALUE;
 
   /**
    * @param trace receives a line for every fault, request, command and event, if given. It changes
@@ -48,13 +49,19 @@ public final class World {
     return clockJumpsMillis;
   }
 
+  /** Notes that the archive has by now had no new cut for this long. */
   public void noteWaitForACut(long millis) {
-    longestWaitForACutMillis = Math.max(longestWaitForACutMillis, millis);
+    if (millis >= Prepares.VOTE_TIMEOUT.toMillis()) {
+      lastLongWaitForACutAtMillis = scheduler.millis();
+    }
   }
 
-  /** It is 0 without an archive. */
-  public long longestWaitForACutMillis() {
-    return longestWaitForACutMillis;
+  /**
+   * Whether a vote that timed out after this time can have waited for a cut, in a gap between cuts
+   * that was as long as its whole timeout. That is never so without an archive.
+   */
+  public boolean mayHaveStarvedAVoteAfter(long millis) {
+    return lastLongWaitForACutAtMillis >= millis - Prepares.VOTE_TIMEOUT.toMillis();
   }
 
   public long micros() {
