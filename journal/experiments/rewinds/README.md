@@ -1,6 +1,13 @@
-# A model of rewinds
+# Models of rewinds
 
-It checks the rule of [rewinds.md](../../rewinds.md), and needs only Python 3.
+## Replay, retry or pause
+
+`python3 replay_model.py` runs the programs of `replay_programs.py` under the rule and under each option that lost, in about a minute on three cores.
+`replay_results.txt` has its output, and [judging-rewinds.md](../../judging-rewinds.md) explains it.
+
+## The earlier rule
+
+This model checks the rule of [rewinds.md](../../rewinds.md), and needs only Python 3.
 
 | Command | What it does |
 | --- | --- |
