@@ -44,6 +44,7 @@ public final class AuditLog {
   private final Semaphore awaited = new Semaphore(0);
   private final AtomicLong dropped = new AtomicLong();
   private boolean failing;
+  private boolean rotationFailing;
 
   AuditLog(Path file, int maxQueued, long maxFileBytes) {
     this.file = file;
@@ -127,7 +128,7 @@ public final class AuditLog {
     var lines = new StringBuilder();
     records.forEach(record -> lines.append(record).append('\n'));
     try {
-      cutOffTornLine();
+      endTornLine();
       rotateIfFull();
       try (var channel = FileChannel.open(file, CREATE, APPEND)) {
         if (channel.size() == 0) {
@@ -150,8 +151,11 @@ public final class AuditLog {
     entries.forEach(entry -> entry.synced.complete(!failing));
   }
 
-  /** A full disk or a crash can leave a part of a record, which nobody was told is written. */
-  private void cutOffTornLine() throws IOException {
+  /**
+   * A full disk or a crash can leave a part of a record, which nobody was told is written. This
+   * cuts it off. An append-only file has to keep it, on a line of its own.
+   */
+  private void endTornLine() throws IOException {
     if (!Files.isRegularFile(file)) {
       return;
     }
@@ -163,7 +167,11 @@ public final class AuditLog {
       }
       if (end < reader.size()) {
         try (var writer = FileChannel.open(file, APPEND)) {
-          writer.truncate(end);
+          try {
+            writer.truncate(end);
+          } catch (IOException _) {
+            writer.write(StandardCharsets.UTF_8.encode("\n"));
+          }
         }
       }
     }
@@ -175,13 +183,31 @@ public final class AuditLog {
     }
   }
 
+  /** A file that cannot be renamed, such as an append-only one, grows past its limit. */
   private void rotateIfFull() throws IOException {
-    if (Files.exists(file) && Files.size(file) >= maxFileBytes) {
-      for (int age = OLD_FILES - 1; age >= 0; age--) {
-        if (Files.exists(ofAge(age))) {
-          Files.move(ofAge(age), ofAge(age + 1), REPLACE_EXISTING);
-        }
+    if (!Files.exists(file) || Files.size(file) < maxFileBytes) {
+      return;
+    }
+    try {
+      rotate();
+      rotationFailing = false;
+    } catch (IOException e) {
+      if (!rotationFailing) {
+        LOG.warn(
+            "The audit log {} keeps growing, since it cannot be rotated: {}", file, e.toString());
       }
+      rotationFailing = true;
+    }
+  }
+
+  /** Stops at the first unused name, so that repeating a failed rotation deletes no more files. */
+  private void rotate() throws IOException {
+    int unused = 1;
+    while (unused < OLD_FILES && Files.exists(ofAge(unused))) {
+      unused++;
+    }
+    for (int age = unused; age > 0; age--) {
+      Files.move(ofAge(age - 1), ofAge(age), REPLACE_EXISTING);
     }
   }
 

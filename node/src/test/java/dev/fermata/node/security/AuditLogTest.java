@@ -2,7 +2,9 @@ package dev.fermata.node.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +39,49 @@ class AuditLogTest {
     log.flush();
 
     assertThat(file).content().isEqualTo("{}\n".repeat(wholeLines) + next + "\n");
+  }
+
+  @Test
+  void anAppendOnlyFileKeepsItsTornLineAndTakesMoreRecords() throws Exception {
+    var file = Files.writeString(dir.resolve("a"), "{}\n{\"torn");
+    var next = AuditLog.newRecord("next");
+
+    writeWhileAppendOnly(file, 1 << 20, next, 1);
+
+    assertThat(file).content().isEqualTo("{}\n{\"torn\n" + next + "\n");
+  }
+
+  @Test
+  void anAppendOnlyFileThatIsFullTakesMoreRecordsAndTheOldFilesStay() throws Exception {
+    var file = Files.writeString(dir.resolve("a"), "{}\n");
+    Files.writeString(dir.resolve("a.1"), "newer");
+    Files.writeString(dir.resolve("a.2"), "older");
+    var next = AuditLog.newRecord("next");
+
+    writeWhileAppendOnly(file, 1, next, 10);
+
+    assertThat(file).content().isEqualTo("{}\n" + (next + "\n").repeat(10));
+    assertThat(dir.resolve("a.2")).hasContent("newer");
+    assertThat(dir.resolve("a.3")).hasContent("older");
+  }
+
+  private static void writeWhileAppendOnly(Path file, long maxBytes, ObjectNode record, int times)
+      throws Exception {
+    assumeTrue(chattr("+a", file), "needs root, and a file system with append-only files");
+    try {
+      var log = new AuditLog(file, 2, maxBytes);
+      for (int i = 0; i < times; i++) {
+        var synced = log.sync(record);
+        log.flush();
+        assertThat(synced).isCompletedWithValue(true);
+      }
+    } finally {
+      assertThat(chattr("-a", file)).isTrue();
+    }
+  }
+
+  private static boolean chattr(String change, Path file) throws Exception {
+    return new ProcessBuilder("chattr", change, file.toString()).start().waitFor() == 0;
   }
 
   @Test
