@@ -34,7 +34,7 @@ def reproduce():
 
     def define_all(field):
         for name in NAMES:
-            path = f"/v1/admin/triggers/{name}"
+            path = f"/v1/admin/triggers/{name}?stamp={new_stamp()}"
             done = until(lambda: first.ask("PUT", path, expiry(field), 20).status == 200, 60)
             require(done, f"{name} was not defined")
 

@@ -9,7 +9,7 @@ const loopbackAgent = new http.Agent({ keepAlive: true, localAddress: OUTSIDE })
 const networkAgent = new http.Agent({ keepAlive: true });
 const sessions = new Map();
 
-const STAMPED = /^\/v1\/admin\/(programs|drains|read-only|pauses|migrations|triggers|trigger-pauses|calls|grants)\b/;
+const STAMPED = /^\/v1\/admin\/(programs|drains|read-only|pauses|migrations|triggers|trigger-pauses|calls|grants|shards|preferred-zones|archive)\b/;
 
 /** Like `exchangeAsIs`, but an operator's change first gets its stamp, as the manual says. */
 export async function exchange(base, method, path, body, options) {

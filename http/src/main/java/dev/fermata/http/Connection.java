@@ -4,7 +4,6 @@ import static dev.fermata.http.Request.ASSURED_BYTES;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One client's connection to a {@link Server}, and the memory that the client makes it hold. */
 final class Connection {
@@ -17,19 +16,10 @@ final class Connection {
   private final Server server;
   private final Channel channel;
   private long heldBytes;
-  private @Nullable Object opening;
 
   Connection(Server server, Channel channel) {
     this.server = server;
     this.channel = channel;
-    opening = server.handler.connected();
-  }
-
-  /** See {@link Request#opening}. Each new request calls this once. */
-  @Nullable Object takeOpening() {
-    var taken = opening;
-    opening = null;
-    return taken;
   }
 
   Request.Handler handler() {

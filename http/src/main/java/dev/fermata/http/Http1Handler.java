@@ -214,7 +214,6 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     private final String method;
     private final String target;
     private final boolean keepsAliveByDefault;
-    private final @Nullable Object opening = connection.takeOpening();
     private HttpHeaders headers;
     private Body body = Body.IGNORED;
     private boolean isLast;
@@ -323,11 +322,6 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       var taken = body;
       body = Body.IGNORED;
       return taken;
-    }
-
-    @Override
-    public @Nullable Object opening() {
-      return opening;
     }
 
     @Override

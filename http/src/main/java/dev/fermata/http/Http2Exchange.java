@@ -30,7 +30,6 @@ final class Http2Exchange implements Request {
 
   private final Http2Handler codec;
   private final Connection connection;
-  private final @Nullable Object opening;
   private final Http2Stream stream;
   private final String method;
   private final String target;
@@ -48,7 +47,6 @@ final class Http2Exchange implements Request {
       String method,
       Http2Headers headers) {
     this.codec = codec;
-    this.opening = connection.takeOpening();
     this.connection = connection;
     this.stream = stream;
     this.method = method;
@@ -135,11 +133,6 @@ final class Http2Exchange implements Request {
   public @Nullable String authority() {
     var authority = headers.authority();
     return authority == null ? header(HOST) : authority.toString();
-  }
-
-  @Override
-  public @Nullable Object opening() {
-    return opening;
   }
 
   @Override

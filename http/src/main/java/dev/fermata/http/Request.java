@@ -19,11 +19,6 @@ public interface Request {
     /** Called for a malformed request. The handler must respond at once, with this status. */
     void refuse(Request request, int status);
 
-    /** Called for a new connection. The result becomes its first request's {@link #opening}. */
-    default @Nullable Object connected() {
-      return null;
-    }
-
     /** The server has ended a request or a connection. For metrics. */
     default void gaveUp(Server.Abuse why) {}
   }
@@ -97,11 +92,6 @@ public interface Request {
   /** Whether its connection can serve no other request until this one is answered. */
   default boolean holdsItsConnection() {
     return false;
-  }
-
-  /** What {@link Handler#connected} returned, if this is its connection's first request. */
-  default @Nullable Object opening() {
-    return null;
   }
 
   /** Whether the client is known to have gone. */

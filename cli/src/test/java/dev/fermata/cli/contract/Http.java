@@ -62,6 +62,15 @@ final class Http {
     }
   }
 
+  /** Adds a new stamp to the path of an operator's change. */
+  String stamped(String path) {
+    return withStamp(path, post("/v1/stamps", "").is(200));
+  }
+
+  static String withStamp(String path, JsonNode stamp) {
+    return path + (path.contains("?") ? "&" : "?") + "stamp=" + stamp.required("stamp").asText();
+  }
+
   Response get(String path) {
     return send("GET", path, "").join();
   }

@@ -139,7 +139,7 @@ class NamespacesIT {
     team.ask(Role.DEPLOY, 403, "POST /v1/admin/programs", service, jar);
     team.ask(Role.ADMIN, 403, "POST /v1/admin/programs", service, jar);
     var byOperator =
-        request(oldToken(Role.ADMIN), "/v1/admin/programs" + service)
+        request(oldToken(Role.ADMIN), stamped("/v1/admin/programs" + service))
             .header("Fermata-Namespace", team.name)
             .POST(BodyPublishers.ofByteArray(jar));
     assertThat(send(byOperator).statusCode()).isEqualTo(200);
@@ -388,7 +388,8 @@ class NamespacesIT {
     String ask(Role role, int status, String operation, String rest, byte[] body) {
       tried.add(operation);
       var words = operation.replaceFirst("\\{.*", "").split(" ", 2);
-      var response = send(token(role), words[0], words[1] + rest, body);
+      var path = api.takesStamp(operation) ? stamped(words[1] + rest) : words[1] + rest;
+      var response = send(token(role), words[0], path, body);
       assertThat(response.statusCode())
           .as("%s, %s%s: %s", name, operation, rest, response.body())
           .isEqualTo(status);
@@ -406,6 +407,11 @@ class NamespacesIT {
     var found = api.operations().stream().filter(it -> api.scopeOf(it).equals(scope)).toList();
     assertThat(found).isNotEmpty();
     return found;
+  }
+
+  private static String stamped(String path) {
+    var stamp = send(oldToken(Role.ADMIN), "POST", "/v1/stamps", new byte[0]);
+    return Http.withStamp(path, Http.parse(stamp.body()));
   }
 
   private static String oldToken(Role role) {

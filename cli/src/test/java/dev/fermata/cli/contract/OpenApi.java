@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Validates requests and responses against the OpenAPI file that a node serves. */
 final class OpenApi {
@@ -39,6 +40,13 @@ final class OpenApi {
 
   String scopeOf(String operation) {
     return document.path("paths").path(operation.split(" ", 2)[1]).path("x-scope").asText();
+  }
+
+  boolean takesStamp(String operation) {
+    var path = document.path("paths").path(operation.split(" ", 2)[1]);
+    return Stream.of(path, find(operation))
+        .flatMap(it -> it.path("parameters").valueStream())
+        .anyMatch(it -> resolve(it).path("name").asText().equals("stamp"));
   }
 
   void checkRequest(String operation, JsonNode body) {

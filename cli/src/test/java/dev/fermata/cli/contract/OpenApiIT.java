@@ -95,7 +95,10 @@ class OpenApiIT {
     ask(409, "POST /v1/admin/vouch/{node}", "n9");
     var peers = rig.cluster.members().stream().map(member -> "'" + member.peer() + "'").toList();
     ask(200, "POST /v1/admin/founding", "", "{'peers': " + peers + ", 'shards': 4}");
-    checked(200, "POST /v1/admin/programs", rig.http.upload("/v1/admin/programs", Rig.TIDEWELL));
+    checked(
+        200,
+        "POST /v1/admin/programs",
+        rig.http.upload(rig.http.stamped("/v1/admin/programs"), Rig.TIDEWELL));
     checked(400, "POST /v1/admin/backups", rig.http.post("/v1/admin/backups", "no protobuf"));
 
     assertThat(tried).isEqualTo(api.operations());
@@ -142,7 +145,8 @@ class OpenApiIT {
       api.checkRequest(operation, Http.json(body));
     }
     var words = operation.replaceAll("\\{.*", "").split(" ", 2);
-    checked(status, operation, rig.http.send(words[0], words[1] + rest, body).join());
+    var path = api.takesStamp(operation) ? rig.http.stamped(words[1] + rest) : words[1] + rest;
+    checked(status, operation, rig.http.send(words[0], path, body).join());
   }
 
   private void checked(int status, String operation, Http.Response response) {

@@ -114,8 +114,8 @@ class RepairIT {
 
     rig.http.delete("/v1/workflows/reason-running?reason=").is(400);
     for (var id : List.of("reason-held", "reason-running")) {
-      rig.http.delete("/v1/admin/pauses/" + id + "?reason=failed").is(200);
-      rig.http.delete("/v1/workflows/" + id + "?reason=failed").is(200);
+      rig.http.delete(rig.http.stamped("/v1/admin/pauses/" + id + "?reason=failed")).is(200);
+      rig.http.delete(rig.http.stamped("/v1/workflows/" + id + "?reason=failed")).is(200);
     }
     assertThat(run("cancel", "--all", "--prefix", "reason-", "--reason", "failed").succeeds())
         .contains("Cancelled 1.");

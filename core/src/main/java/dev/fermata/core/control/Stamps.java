@@ -20,9 +20,9 @@ import java.util.stream.Stream;
  * same commit, and refuses lower ones from then on. So a try that has waited somewhere, for however
  * long, cannot undo a request that began later.
  *
- * <p>A request that brings no stamp gets one from the node. Unless that comes promptly after its
- * arrival, the request is <i>undated</i>: it may have begun at any time before. So it may only be
- * the first to change a thing, since it then undoes nothing.
+ * <p>A request that brings no stamp gets one from the node, and is <i>undated</i>: a proxy may have
+ * held it for any time. So it may only be the first to change a thing, since it then undoes
+ * nothing.
  *
  * <p>This class keeps the stamps of what is in the view. A workflow's is in its record, and a
  * trigger's in a tuple.
@@ -43,9 +43,10 @@ public final class Stamps {
   public static <T> Outcome<T> overtaken() {
     return new Outcome.Refused<>(
         Outcome.Why.OVERTAKEN,
-        "Another request has changed the same thing, and this one began before it, or was held up with no stamp"
-            + " that says otherwise. An earlier try of it may have taken effect. Look, and if need"
-            + " be make a new request, with ?stamp= from POST /v1/stamps.");
+        "Another request has already changed the same thing, and this one has an older stamp or"
+            + " none, so it could undo that change. An earlier try of it may have taken effect."
+            + " Check the current state. To make the change now, get a stamp from POST /v1/stamps,"
+            + " and send the request with ?stamp=STAMP.");
   }
 
   public static Stamp at(Position position) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.http.ConnectionLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
@@ -48,8 +47,6 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private boolean sleepIsDue;
   private long wokeAtNanos = System.nanoTime();
   private long lastLateness;
-  private long probedAtMillis = millis();
-  private long stalledUntilMillis = Long.MIN_VALUE;
   private volatile long lagMillis;
 
   LaneLoop(
@@ -197,20 +194,9 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
           long lateness = Math.max(0, millis() - NANOSECONDS.toMillis(due));
           lagMillis = Math.min(lateness, lastLateness);
           lastLateness = lateness;
-          stalledUntilMillis = stalledUntilMillis();
-          probedAtMillis = millis();
           probeLag();
         };
     thread.schedule(() -> soon(arrive), due - now, NANOSECONDS);
-  }
-
-  /**
-   * When this lane last ended a stall, such as a freeze, that was too long for the requests in its
-   * sockets to count as new. That may be now.
-   */
-  public long stalledUntilMillis() {
-    long now = millis();
-    return now - probedAtMillis > RequestTimings.PROMPT_STAMP_MILLIS ? now : stalledUntilMillis;
   }
 
   @Override

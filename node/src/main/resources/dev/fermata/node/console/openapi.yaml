@@ -1171,8 +1171,7 @@ components:
       description: |
         From /v1/stamps, and the same for all tries of one request. A try is refused with 412 once a
         request with a later stamp has changed the same thing; an earlier try may have taken effect.
-        Without it, the node takes a stamp when the request arrives. If the node is held up for over a
-        second, such a request gets 412 unless it is the first to change that thing.
+        A request without a stamp may only be the first to change that thing, and otherwise gets 412.
       schema: { type: string }
     Id:
       name: id

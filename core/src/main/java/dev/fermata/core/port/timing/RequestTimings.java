@@ -50,15 +50,6 @@ public final class RequestTimings extends TimingGroup {
   /** The same for a bootstrap, which waits for the first election of every group. */
   public final long bootstrapTimeoutMillis = 2 * adminTimeoutMillis;
 
-  /**
-   * A request without a stamp counts as new if the node has one for it this soon after it can have
-   * arrived. That is shorter than a client waits before it gives a request up.
-   */
-  public static final long PROMPT_STAMP_MILLIS = 1_000;
-
-  /** A new connection that has brought no whole request by then takes a stamp for its first. */
-  public static final long SILENT_OPENING_MILLIS = 5;
-
   /** How often a command repeats its message to the nodes that it waits for. */
   public final long adminRoundMillis = vary(100);
 

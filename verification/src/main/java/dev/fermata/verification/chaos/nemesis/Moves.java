@@ -31,14 +31,14 @@ final class Moves {
         target + " to drain",
         () ->
             testbed
-                .ask(other, "PUT", path)
+                .change(other, "PUT", path, "")
                 .filter(body -> Json.parse(body).path("replicas").asInt() == 0)
                 .isPresent());
     testbed.cluster.kill(target.node());
     testbed.folder(target.node()).wipe();
     testbed.cluster.restart(target.node());
     testbed.require(
-        target + " to be taken back", () -> testbed.ask(other, "DELETE", path).isPresent());
+        target + " to be taken back", () -> testbed.change(other, "DELETE", path, "").isPresent());
     testbed.require(target + " to get a replica", () -> holdsReplicas(testbed, target.node()));
     return "drain " + target + ", and take it back with an empty disk";
   }
@@ -67,7 +67,7 @@ final class Moves {
     var body = "{\"shards\": " + shards + "}";
     testbed.require(
         "resharding to begin",
-        () -> testbed.ask(other, "PUT", "/v1/admin/shards", body).isPresent());
+        () -> testbed.change(other, "PUT", "/v1/admin/shards", body).isPresent());
     testbed.cluster.kill(target.node());
     testbed.require(
         shards + " shards to serve",

@@ -164,6 +164,13 @@ final class Testbed {
         .map(HttpResponse::body);
   }
 
+  /** Like {@link #ask}, for an operator's change. It first gets a stamp from the same node. */
+  Optional<String> change(String node, String method, String path, String body) {
+    return ask(node, "POST", "/v1/stamps")
+        .map(answer -> Json.parse(answer).path("stamp").asText())
+        .flatMap(stamp -> ask(node, method, path + "?stamp=" + stamp, body));
+  }
+
   /** One node's answer, if it gives any. */
   Optional<HttpResponse<String>> send(String node, String method, String path, String body) {
     var request =
