@@ -1,2 +1,2 @@
-/** The programs of {@code docs/calling-services.md}. A test holds the guide to this code. */
+/** The programs of the manual. Tests check that its pages show this code. */
 package dev.fermata.examples.recipes;
