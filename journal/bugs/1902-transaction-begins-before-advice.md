@@ -11,3 +11,5 @@
 **Test.** The rows `advised` and `advisedPlainly` of `ManagersIT`.
 
 **Cost.** One proxy for each prepare of such a bean. What that advice writes is no longer part of the transaction, as elsewhere in Spring.
+
+**Since then.** That placement lost writes too, so [advice is now refused](1960-advice-misses-the-transaction.md), and `PreparingAdvice` is gone.

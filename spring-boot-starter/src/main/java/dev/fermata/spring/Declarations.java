@@ -64,7 +64,7 @@ final class Declarations {
 
   /** The transaction that a participant's method asks for. Throws if it cannot have it. */
   static Wanted of(Handler handler, DataSource source, ListableBeanFactory beans) {
-    var where = handler.type().getSimpleName() + "." + handler.method().getName();
+    var where = handler.where();
     for (var unfit : UNFIT_ANNOTATIONS) {
       Operations.require(
           Stream.of(handler.method(), handler.type())

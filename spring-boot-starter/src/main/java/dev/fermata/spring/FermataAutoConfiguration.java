@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.apache.catalina.Valve;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.scope.ScopedObject;
 import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -102,6 +105,22 @@ public final class FermataAutoConfiguration {
       var registration = new ServletRegistrationBean<>(servlet, settings.path() + "/*");
       registration.setLoadOnStartup(0); // Only a servlet that was loaded is destroyed.
       return registration;
+    }
+
+    /** Checks the participants that are made at the start. Each prepare checks its own again. */
+    @Bean
+    SmartInitializingSingleton fermataAdviceCheck(ConfigurableListableBeanFactory beans) {
+      return () -> {
+        for (var handler : Operations.in(beans).values()) {
+          if (handler.step() == Operations.Step.PREPARE
+              && beans.containsSingleton(handler.beanName())
+              && !(handler.bean().get() instanceof ScopedObject)) {
+            var problem = AdviceCheck.problemOf(handler);
+            Operations.require(
+                problem.isEmpty(), handler.where(), "is a participant, but " + problem.orElse(""));
+          }
+        }
+      };
     }
 
     /**

@@ -14,6 +14,9 @@ import java.lang.annotation.Target;
  * <p>The method takes the request's record, may take a {@link java.sql.Connection} and a {@link
  * ServiceCall}, and returns nothing. A {@code JdbcClient} or {@code JdbcTemplate} uses that same
  * connection. A violated constraint or a {@link CallRefusedException} with a 4xx vetoes the commit.
+ *
+ * <p>The method may have no advice but Spring's own for {@code @Transactional}. Put annotations
+ * such as {@code @PreAuthorize} or {@code @Timed} on a bean that it calls.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

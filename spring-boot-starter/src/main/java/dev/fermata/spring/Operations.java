@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.aop.scope.ScopedProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.core.MethodIntrospector;
@@ -38,11 +39,22 @@ final class Operations {
    *
    * @param bean is asked at each call, so that beans are made in their usual order and scope
    */
-  record Handler(Supplier<Object> bean, Class<?> type, Method method, Type request, Step step) {
+  record Handler(
+      String beanName,
+      Supplier<Object> bean,
+      Class<?> type,
+      Method method,
+      Type request,
+      Step step) {
     /** The same on this bean, whose class may declare more than its definition's type does. */
     Handler on(Object made) {
       return new Handler(
-          () -> made, AopProxyUtils.ultimateTargetClass(made), method, request, step);
+          beanName, () -> made, AopProxyUtils.ultimateTargetClass(made), method, request, step);
+    }
+
+    /** Its class and method, for messages. */
+    String where() {
+      return type.getSimpleName() + "." + method.getName();
     }
 
     /** Calls it through the bean's proxy, if it has one. */
@@ -71,6 +83,9 @@ final class Operations {
   static Map<String, Handler> in(ListableBeanFactory beans) {
     var handlers = new TreeMap<String, Handler>();
     for (var bean : beans.getBeanNamesForAnnotation(FermataService.class)) {
+      if (ScopedProxyUtils.isScopedTarget(bean)) {
+        continue; // Its scoped proxy is listed too.
+      }
       var service = Objects.requireNonNull(beans.findAnnotationOnBean(bean, FermataService.class));
       var type = ClassUtils.getUserClass(Objects.requireNonNull(beans.getType(bean)));
       Map<Method, Map<String, Step>> methods =
@@ -90,7 +105,8 @@ final class Operations {
                   "would be at '" + path + "'. Use letters, digits, '_', '-' and '.' in names");
               var request = check(method, step.getValue(), where);
               var handler =
-                  new Handler(() -> beans.getBean(bean), type, method, request, step.getValue());
+                  new Handler(
+                      bean, () -> beans.getBean(bean), type, method, request, step.getValue());
               require(
                   handlers.put(path, handler) == null, where, "is the second operation at " + path);
             }

@@ -84,9 +84,14 @@ final class PreparedTransactions {
     }
     try {
       var bean = participant.bean().get();
+      var problem = AdviceCheck.problemOf(participant.on(bean));
+      if (problem.isPresent()) {
+        throw Declarations.refusal(problem.get());
+      }
       var actual = participant.on(bean instanceof ScopedObject it ? it.getTargetObject() : bean);
       var manager = new PreparingManager(declarationsOf(actual), call, found.place);
-      new PreparingAdvice(manager, settings.lockTimeout()).around(actual, request, call);
+      manager.prepare(
+          settings.lockTimeout(), connection -> actual.invoke(request, call, connection));
     } catch (RuntimeException e) {
       throw explained(e);
     } finally {

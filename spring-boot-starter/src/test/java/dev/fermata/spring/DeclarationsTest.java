@@ -1,24 +1,35 @@
 package dev.fermata.spring;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.interceptor.SimpleTraceInterceptor;
+import org.springframework.aop.support.NameMatchMethodPointcutAdvisor;
+import org.springframework.aop.target.HotSwappableTargetSource;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.boot.web.server.WebServerFactory;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Scope;
+import org.springframework.context.annotation.ScopedProxyMode;
 import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.resilience.annotation.Retryable;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.interceptor.TransactionInterceptor;
 import org.springframework.transaction.support.DefaultTransactionStatus;
 
 /** A participant that declares what a prepared transaction cannot give stops the start. */
@@ -85,6 +96,110 @@ class DeclarationsTest {
     @FermataParticipant
     @Transactional("other")
     void debit(Debit debit) {}
+  }
+
+  /** A participant that a post-processor puts behind a proxy. */
+  abstract static class Proxied {
+    @FermataParticipant
+    @Transactional
+    void debit(Debit debit) {}
+
+    static BeanPostProcessor wrapping(Consumer<ProxyFactory> setUp) {
+      return new BeanPostProcessor() {
+        @Override
+        public Object postProcessAfterInitialization(Object bean, String name) {
+          if (!(bean instanceof Proxied)) {
+            return bean;
+          }
+          var proxy = new ProxyFactory(bean);
+          proxy.setProxyTargetClass(true);
+          setUp.accept(proxy);
+          return proxy.getProxy();
+        }
+      };
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class Traced extends Proxied {
+    @Bean
+    static BeanPostProcessor proxy() {
+      return wrapping(it -> it.addAdvice(new SimpleTraceInterceptor()));
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class Opaque extends Proxied {
+    @Bean
+    static BeanPostProcessor proxy() {
+      return wrapping(
+          it -> {
+            it.setOpaque(true);
+            it.addAdvice(new SimpleTraceInterceptor());
+          });
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class Swappable extends Proxied {
+    @Bean
+    static BeanPostProcessor proxy() {
+      return wrapping(it -> it.setTargetSource(new HotSwappableTargetSource(new Swappable())));
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class ApartByName extends Proxied {
+    @Bean
+    static BeanPostProcessor proxy() {
+      var rules = new Properties();
+      rules.setProperty("debit", "PROPAGATION_REQUIRES_NEW");
+      var advice = new TransactionInterceptor();
+      advice.setTransactionAttributes(rules);
+      return wrapping(it -> it.addAdvice(advice));
+    }
+  }
+
+  @FermataService(name = "ledger")
+  static class TracedElsewhere extends Proxied {
+    @Bean
+    static BeanPostProcessor proxy() {
+      var advisor = new NameMatchMethodPointcutAdvisor(new SimpleTraceInterceptor());
+      advisor.setMappedName("quote");
+      return wrapping(it -> it.addAdvisor(advisor));
+    }
+
+    @FermataOperation
+    void quote(Debit debit) {}
+  }
+
+  @Test
+  void otherMethodsOfTheBeanMayHaveAdvice() {
+    assertThatNoException().isThrownBy(() -> start(Application.class, TracedElsewhere.class));
+  }
+
+  @FermataService(name = "ledger")
+  @Scope(value = "prototype", proxyMode = ScopedProxyMode.TARGET_CLASS)
+  static class Scoped extends Proxied {}
+
+  @Test
+  void aBeanMayBeScoped() {
+    assertThatNoException().isThrownBy(() -> start(Application.class, Scoped.class));
+  }
+
+  static Stream<Arguments> advised() {
+    return Stream.of(
+        Arguments.of(Traced.class, "SimpleTraceInterceptor"),
+        Arguments.of(Opaque.class, "SimpleTraceInterceptor"),
+        Arguments.of(Swappable.class, "hides its advice or its target"),
+        Arguments.of(ApartByName.class, "TransactionInterceptor"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("advised")
+  void adviceIsNamed(Class<?> bean, String problem) {
+    assertThatThrownBy(() -> start(Application.class, bean))
+        .hasMessageContainingAll(bean.getSimpleName() + ".debit", problem);
   }
 
   static Stream<Arguments> mistakes() {

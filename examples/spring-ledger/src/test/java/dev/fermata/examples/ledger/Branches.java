@@ -11,6 +11,7 @@ import org.springframework.aop.support.NameMatchMethodPointcutAdvisor;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Profile;
 import org.springframework.context.annotation.Role;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -74,7 +75,9 @@ class Branches {
     }
   }
 
+  /** Lazy, since its advice would otherwise stop the application's start. */
   @Bean
+  @Lazy
   Books books(JdbcTemplate db) {
     return new Branch(db);
   }

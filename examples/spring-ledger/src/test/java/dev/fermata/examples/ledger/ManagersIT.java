@@ -37,8 +37,6 @@ class ManagersIT {
     "labelled, labelled, west",
     "configured, configured, central",
     "hidden, hidden, south",
-    "advised, advised, east",
-    "advisedPlainly, advisedPlainly, east",
     "confined, confined, teller",
     "abroad, abroad, repeatable read",
     "supporting, supporting, read committed",
@@ -57,7 +55,12 @@ class ManagersIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"hiddenAlone, alone", "advisedPlainly, swallowed"})
+  @CsvSource({
+    "hiddenAlone, alone",
+    "advised, advised",
+    "advisedPlainly, advisedPlainly",
+    "advisedPlainly, swallowed"
+  })
   void whatAnInterfaceOrAdviceHidesGetsNoYes(String method, String account) throws Exception {
     assertThat(site.step(method, account).statusCode()).isEqualTo(500);
     assertThat(site.count("entries where account = ?", account)).isZero();
