@@ -5,6 +5,7 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class Turns {
 
   public record Order(String name, String status, long changed, int version) {}
 
+  @SkipsMalformed
   public record Amount(int cents) {
     public Amount {
       if (VERSION == 0 && cents > 100) {

@@ -47,7 +47,8 @@ public final class Admin {
   /**
    * Also takes over workflow types.
    *
-   * @param replace the types that it may take although another Java package declares them now
+   * @param replace the types that it may take although another Java package declares them now, and
+   *     as {@code channel:NAME} each channel whose stored tuples its record may no longer read
    */
   public Deployed deploy(
       byte[] jar,

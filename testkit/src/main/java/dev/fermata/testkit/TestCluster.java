@@ -13,6 +13,7 @@ import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.LocalDeploys;
+import dev.fermata.core.program.RecordChanges;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
@@ -33,9 +34,11 @@ import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,9 +178,18 @@ public final class TestCluster {
 
   /** Deploys another version. Running workflows stay on theirs until they {@link Run#migrate}. */
   public void redeploy(Class<?>... workflows) {
+    redeploy(Set.of(), workflows);
+  }
+
+  /**
+   * Deploys a version whose records cannot read all that the last one may have stored on these
+   * channels, as {@code fermata deploy --replace channel:NAME} does.
+   */
+  public void redeploy(Set<String> replacedChannels, Class<?>... workflows) {
+    deploy(); // The new version is checked against the last, even if that has never run.
     jar = load(List.of(workflows));
     deployedServices = -1;
-    deploy();
+    deploy(replacedChannels);
   }
 
   /** Stands in for an operation of an outside service. A call of one without a stub fails. */
@@ -347,14 +359,20 @@ public final class TestCluster {
   }
 
   private void deploy() {
+    deploy(Set.of());
+  }
+
+  private void deploy(Set<String> replacedChannels) {
     var addresses = services.addresses();
     if (addresses.size() != deployedServices) {
       var settings = ServiceSettings.of(addresses);
       // A test has one program, so each of its types is that program's to replace.
       var types = LocalDeploys.in(cluster.lane().router().view(), namespace).getTypesMap().keySet();
+      var replaced = new HashSet<>(types);
+      replacedChannels.forEach(name -> replaced.add(RecordChanges.CHANNEL + name));
       cluster.<Admin.Deployed>done(
           then ->
-              cluster.lane().admin().deploy(namespace, jar, settings, types, Stamps.NONE, then));
+              cluster.lane().admin().deploy(namespace, jar, settings, replaced, Stamps.NONE, then));
       deployedServices = addresses.size();
     }
   }

@@ -8,6 +8,7 @@ import dev.fermata.api.Http;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import java.time.Duration;
 import java.util.TreeSet;
 
@@ -17,6 +18,7 @@ final class Orders {
 
   record Plan(int number) {}
 
+  @SkipsMalformed
   record SmallPlan(int number) {
     SmallPlan {
       if (number > 9) {

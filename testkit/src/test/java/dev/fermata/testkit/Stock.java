@@ -4,12 +4,14 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import java.time.Duration;
 
 /** What {@link OldStock} and {@link NewStock} share. */
 final class Stock {
   record Unit(int grams) {}
 
+  @SkipsMalformed
   record SoundUnit(int grams) {
     SoundUnit {
       if (grams < 0) {

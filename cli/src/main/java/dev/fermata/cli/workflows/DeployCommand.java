@@ -65,7 +65,10 @@ public final class DeployCommand implements Callable<Integer> {
       names = "--replace",
       paramLabel = "TYPE",
       showDefaultValue = Visibility.NEVER,
-      description = "Takes over this workflow type although another Java package declares it now.")
+      description = {
+        "Takes over this workflow type although another Java package declares it now.",
+        "With channel:NAME, changes that channel's record although stored tuples may no longer match."
+      })
   private Set<String> replace = new LinkedHashSet<>();
 
   @Override

@@ -139,7 +139,10 @@ public final class Admin {
     deploy(Namespace.DEFAULT, jar, services, Set.of(), Stamps.NONE, then);
   }
 
-  /** The workflow types in {@code replaced} may be taken over from an unrelated program. */
+  /**
+   * The workflow types in {@code replaced} may be taken over from an unrelated program. An entry
+   * {@code channel:NAME} lets that channel's record change so that stored tuples no longer match.
+   */
   public void deploy(
       Namespace namespace,
       ByteString jar,

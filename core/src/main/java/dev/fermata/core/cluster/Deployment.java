@@ -8,6 +8,7 @@ import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.ProgramLinter;
 import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.program.RecordChanges;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.program.Takeovers;
 import dev.fermata.core.program.Upload;
@@ -40,6 +41,7 @@ final class Deployment {
   private final ByteString jar;
   private final ServiceSettings services;
   private final Takeovers takeovers;
+  private final RecordChanges recordChanges;
   private final Stamp stamp;
   private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
@@ -58,6 +60,7 @@ final class Deployment {
     this.jar = jar;
     this.services = services;
     this.takeovers = new Takeovers(replaced);
+    this.recordChanges = new RecordChanges(replaced);
     this.stamp = stamp;
     this.job =
         jobs.begin(jobs.router.timings().request().deployTimeoutMillis, Deployment::late, then);
@@ -111,6 +114,7 @@ final class Deployment {
   private void compare(Program program, ProgramLinter linter) {
     var others = new LinkedHashSet<>(new TreeMap<>(ownPart().getTypesMap()).values());
     others.remove(program.hash());
+    recordChanges.learn(program);
     var missing = new HashSet<>(others);
     AdminJobs.Job<Boolean> comparing =
         jobs.begin(
@@ -123,6 +127,7 @@ final class Deployment {
           other -> {
             linter.compareWith(other);
             takeovers.learn(other);
+            recordChanges.learn(other);
             missing.remove(hash);
             if (missing.isEmpty()) {
               comparing.end(true);
@@ -151,7 +156,7 @@ final class Deployment {
     }
   }
 
-  /** Ends the deploy if it would take what belongs to another program in this view. */
+  /** Ends the deploy if it would take what belongs to another program, or hide its tuples. */
   private boolean passes(View view, Program program) {
     if (!takeovers.knowsHolders(view, program)) {
       job.end(
@@ -159,7 +164,17 @@ final class Deployment {
               "the program that has its workflow types now could not be loaded. Deploy again, or name those types with --replace."));
       return false;
     }
+    var unchecked = recordChanges.unchecked(view, program);
+    if (!unchecked.isEmpty()) {
+      job.end(
+          new Outcome.Unknown<>(
+              ("a deployed program could not be loaded, so the records of %s could not be compared."
+                      + " Deploy again, or name each with --replace %sNAME.")
+                  .formatted(unchecked, RecordChanges.CHANNEL)));
+      return false;
+    }
     var conflicts = new ArrayList<>(takeovers.conflicts(view, program));
+    conflicts.addAll(recordChanges.conflicts(view, program));
     conflicts.addAll(services.conflicts(view, program.types()));
     if (!conflicts.isEmpty()) {
       job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));

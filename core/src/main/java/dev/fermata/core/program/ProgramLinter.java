@@ -76,17 +76,15 @@ public final class ProgramLinter {
     }
   }
 
-  /** The fields of each channel whose name and record type are literals in the program. */
   private static Map<String, Set<String>> fieldsByChannel(Program program) {
     var fields = new TreeMap<String, Set<String>>();
-    for (var call : program.apiCalls()) {
-      if (is(call, Channels.class, "named")
-          && call.literals().size() == 2
-          && call.literals().getFirst() instanceof String name
-          && call.literals().getLast() instanceof Class<?> record) {
-        fields.computeIfAbsent(name, _ -> new TreeSet<>()).addAll(TypeCheck.fieldsOf(record));
-      }
-    }
+    ChannelRecords.of(program)
+        .forEach(
+            (channel, records) -> {
+              var all = new TreeSet<String>();
+              records.forEach(record -> all.addAll(TypeCheck.fieldsOf(record)));
+              fields.put(channel, all);
+            });
     return fields;
   }
 

@@ -80,7 +80,7 @@ final class Peeks {
     var recorded = journal.expected();
     var tuple = recorded == null ? remembered(peek) : recorded.getPeeked();
     if (tuple == null) {
-      tuple = read(peek);
+      tuple = read(branch, peek);
     } else if (recorded != null && recorded.getDigest() == peek.digest() && !fits(peek, tuple)) {
       throw journal.diverged(
           recorded, "the tuple that it saw does not fit its record", branch.location());
@@ -109,7 +109,7 @@ final class Peeks {
   }
 
   /** Returns the oldest committed tuple that matches, or no bytes. */
-  private ByteString read(Wait.Peeking peek) throws PageWanted {
+  private ByteString read(Branch branch, Wait.Peeking peek) throws PageWanted {
     if (reading == null) {
       reading = new OwnChannels(interpreter.start().getWorkflow(), false);
       reading.pageCache().readLinearizably(true);
@@ -120,6 +120,7 @@ final class Peeks {
     var fit = new RecordFit(match, interpreter.malformed(), interpreter.program().hash());
     var finding = reading.match(match.wants(), fit, Withheld.NOTHING);
     reading = null;
+    MalformedTuples.requireNoneLeftOut(branch, match, finding);
     return finding.getPicksCount() == 0 ? ByteString.EMPTY : finding.getPicks(0).getTuple();
   }
 }

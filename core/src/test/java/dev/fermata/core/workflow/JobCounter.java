@@ -4,11 +4,13 @@ import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
 /** Counts, and then makes a deed and waits for a timer. */
 final class JobCounter {
+  @SkipsMalformed
   record Job(int n) {
     Job {
       if (n < 0) {

@@ -31,7 +31,8 @@ final class ProgramRoutes {
   /**
    * Deploys the JAR in the body. The parameters give services their addresses and limits, and
    * "changeShared" names those that may be changed although other programs use them. "replace"
-   * names the workflow types that it may take from unrelated programs.
+   * names the workflow types that it may take from unrelated programs, and the channels whose
+   * records it may change at will.
    */
   private void deploy(Exchange exchange, Stamp stamp) {
     var services = new LinkedHashMap<String, String>();

@@ -743,7 +743,7 @@ paths:
           schema: { type: array, items: { type: string } }
         - name: replace
           in: query
-          description: A workflow type that may be taken over although another Java package declares it now. Otherwise that is 409.
+          description: A workflow type that may be taken over although another Java package declares it now, or channel:NAME for a channel whose stored tuples may no longer match its record. Otherwise either is 409.
           schema: { type: array, items: { type: string } }
         - name: changeShared
           in: query

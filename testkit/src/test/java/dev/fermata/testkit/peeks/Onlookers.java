@@ -7,6 +7,7 @@ import dev.fermata.api.Is;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Message;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 final class Onlookers {
   record Nothing() {}
 
+  @SkipsMalformed
   record Price(long cents) {}
 
   record Text(String text) {}

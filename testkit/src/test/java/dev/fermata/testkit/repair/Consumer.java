@@ -3,11 +3,13 @@ package dev.fermata.testkit.repair;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
 /** Reads a queue into which others may put anything. */
 final class Consumer {
+  @SkipsMalformed
   record Job(int size) {
     Job {
       if (size < 0) {

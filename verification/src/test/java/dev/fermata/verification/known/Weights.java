@@ -2,12 +2,14 @@ package dev.fermata.verification.known;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.SkipsMalformed;
 import java.time.Duration;
 
 /** Counts a stock by the record that each version gives it, and then waits. */
 final class Weights {
   record Unit(int grams) {}
 
+  @SkipsMalformed
   record SoundUnit(int grams) {
     SoundUnit {
       if (grams < 0) {

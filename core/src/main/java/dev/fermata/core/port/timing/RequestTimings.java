@@ -65,7 +65,7 @@ public final class RequestTimings extends TimingGroup {
   /** How long a deploy may take. It stores a JAR and waits for every node. */
   public final long deployTimeoutMillis = vary(60_000);
 
-  /** How long a deploy waits for earlier programs to load. They are needed only for warnings. */
+  /** How long a deploy waits for earlier programs to load. It is checked against them. */
   public final long compareProgramsMillis = vary(5_000);
 
   /** How long an upload waits for all of a JAR's shards, before a majority of them is enough. */

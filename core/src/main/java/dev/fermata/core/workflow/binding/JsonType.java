@@ -50,11 +50,15 @@ sealed interface JsonType
 
     /** Also reads a constant's Java name and its aliases. */
     Object constant(String name) {
-      var constant = BY_NAME.get(type).get(name);
+      var constant = find(name);
       if (constant == null) {
         throw new TypeMismatch("must be one of " + names());
       }
       return constant;
+    }
+
+    @Nullable Enum<?> find(String name) {
+      return (Enum<?>) BY_NAME.get(type).get(name);
     }
 
     List<String> names() {
