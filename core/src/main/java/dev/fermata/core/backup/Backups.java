@@ -100,8 +100,9 @@ public final class Backups {
     var view = router.view();
     if (step.hasFinish()) {
       onceAllAreLoaded(() -> finish(step.getFinish()));
-    } else if (step.hasLoad() && step.getLoad().getNumber() <= 0) {
-      // This node may not have heard that an earlier restore has finished.
+    } else if (step.hasLoad()
+        && (step.getLoad().getNumber() <= 0 || step.getShard() >= Groups.shardCount(view))) {
+      // This node may not have heard that an earlier restore has finished, or has added a shard.
       await(ControlRequests.refresh(router, () -> load(step)));
     } else if (step.hasLoad()) {
       load(step);
