@@ -188,8 +188,8 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The archive is {{ $value | humanizeDuration }} behind, and deeds wait for it."
-          description: "'fermata archive' says why. If the store cannot be read, commits have stopped too."
+          summary: "The archive is {{ $value | humanizeDuration }} behind."
+          description: "'fermata archive' says why. If it is a standby, all answers and calls wait for it."
 
       - alert: FermataReadOnly
         expr: max(fermata_cluster_read_only) > 0

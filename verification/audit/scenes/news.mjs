@@ -203,7 +203,7 @@ export const PROMOTION = {
     const { cluster } = stage;
     const archive = `file:${cluster.dir}-archive`;
     fs.mkdirSync(`${cluster.dir}-archive`);
-    const catchUp = () => fermata('archive', archive, '--cluster', nodes.map(({ http }) => http).join());
+    const catchUp = () => fermata('archive', archive, '--standby', '--cluster', nodes.map(({ http }) => http).join());
     await catchUp();
     const acks = [];
     let isOpen = true;
@@ -214,7 +214,7 @@ export const PROMOTION = {
     const once = (...request) => stage.send(stage.dice.pick(nodes), ...request, { timeout: 2000 });
     repeat(12, async (name) => {
       const { answer } = await once('PUT', `/v1/transactions/a${name}`, { put: ['a', 'b'].map((side) => putOf('archived', side + name)) });
-      if (answer?.state === 'committed') acks.push({ name, position: answer.position, at: now() });
+      if (answer?.state === 'committed') acks.push({ name, position: answer.position });
     });
     repeat(24, async (name) => {
       const id = `p${name}`;
@@ -228,11 +228,9 @@ export const PROMOTION = {
     await sleep(3000).then(() => stage.thaw(nodes[1]));
     await stage.cutOff(nodes[2]).then(() => sleep(3000)).then(() => stage.heal()).then(() => stage.untilReady());
     await stage.kill(nodes[1]).then(() => stage.spoilDisk(nodes[1], 'empty')).then(() => stage.revive(nodes[1])).then(() => stage.untilReady());
-    const asked = now();
     await catchUp();
     await sleep(2000);
     isOpen = false;
-    const lostAt = now();
     await stage.kill(...nodes);
     await fermata('archive', archive, '--verify');
     const paid = [...new Set(stage.calls.filter(({ what }) => what === 'pay').map(({ workflow }) => workflow))];
@@ -243,20 +241,14 @@ export const PROMOTION = {
     const torn = [...counts.keys()].filter((key) => ['a', 'b'].some((side) => counts.get(side + key.slice(1)) !== 1));
     stage.expect(torn.length === 0, `A1, B2: torn or doubled: ${torn}`);
     const [kept, lost] = [true, false].map((isThere) => acks.filter(({ name }) => counts.has(`a${name}`) === isThere));
-    const [lastKept, firstLost] = [kept.map(({ position }) => position).sort().at(-1), lost.map(({ position }) => position).sort()[0]];
-    const [, cut] = stdout.match(/above (\S+) is lost/);
-    stage.expect(!firstLost || cut < firstLost, `A1: ${firstLost} is missing from the cut at ${cut}`);
-    // One that was running at the cut commits anew, so it is there, but at a position of the new cluster.
-    const newest = acks.map(({ position }) => position).sort().at(-1);
+    stage.expect(lost.length === 0, `A1, A2: acknowledged commits are lost: ${lost.map(({ name }) => name)}`);
     await inPool(kept, 32, async ({ name, position }) => {
       const again = await stage.transact({ put: ['a', 'b'].map((side) => putOf('archived', side + name)) }, `a${name}`);
-      stage.expect(position <= cut ? again.position === position : again.position > newest, `A1: ${name} was at ${position} and is at ${again.position}, with the cut at ${cut}`);
+      stage.expect(again.position === position, `A1: ${name} was at ${position} and is at ${again.position}`);
     });
     stage.expect((await stage.rows('archived')).every(({ count }) => count === 1), 'A1, R1: a repeat committed again');
-    stage.note(`${kept.filter(({ position }) => position > cut).length} committed anew`);
-    stage.expect(lost.every(({ at }) => at > asked), 'A2: a commit from before the last archive command is missing');
     stage.expect(kept.length > 0 && paid.length > 0, 'the scene had no cases');
-    stage.note(`${kept.length} commits kept up to ${lastKept}, and ${lost.length} of the last ${Math.round(lostAt - (lost[0]?.at ?? lostAt))} ms lost from ${firstLost}: ${stdout.replace(/\s+/g, ' ')}`);
+    stage.note(`${kept.length} commits kept: ${stdout.replace(/\s+/g, ' ')}`);
     // No gate is opened again: a cut that has a deed has the reply before it.
     const ends = Promise.all(paid.map(async (id) => {
       const status = await stage.end(id);

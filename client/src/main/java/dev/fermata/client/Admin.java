@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -342,6 +343,14 @@ public final class Admin {
         readOnly ? "PUT" : "DELETE", "/v1/admin/read-only", null, TO_ANSWER, JsonNode.class);
   }
 
+  /** What an archive is for. */
+  public enum ArchiveMode {
+    /** It never delays the cluster. It can be restored, but not promoted. */
+    BACKUP,
+    /** Every answer and every call waits until the archive has it, so a promotion loses nothing. */
+    STANDBY
+  }
+
   /**
    * Starts archiving to a {@code file:} or {@code s3:} URL, or changes how. A null leaves a setting
    * as it is.
@@ -349,13 +358,13 @@ public final class Admin {
    * @param url where the archive is
    * @param every the time between two cuts
    * @param retention how far back it can be restored
-   * @param waived all the services whose deeds do not wait for a cut
+   * @param mode a new archive is a backup unless this says otherwise
    */
   public void startArchive(
       String url,
       @Nullable Duration every,
       @Nullable Duration retention,
-      @Nullable List<String> waived) {
+      @Nullable ArchiveMode mode) {
     var body = new HashMap<String, Object>(Map.of("url", url));
     if (every != null) {
       body.put("cutMillis", every.toMillis());
@@ -363,15 +372,15 @@ public final class Admin {
     if (retention != null) {
       body.put("retentionSeconds", retention.toSeconds());
     }
-    if (waived != null) {
-      body.put("waived", waived);
+    if (mode != null) {
+      body.put("mode", mode.name().toLowerCase(Locale.ROOT));
     }
     requests.change("PUT", "/v1/admin/archive", body, TO_ANSWER, JsonNode.class);
   }
 
   /**
-   * Ends the archive. {@code force} goes on without its store, and is refused until a stop has
-   * waited 15 minutes for that.
+   * Ends the archive. {@code force} goes on without its store, and for a standby is refused until a
+   * stop has waited 15 minutes for that.
    */
   public void stopArchive(boolean force) {
     requests.change("DELETE", "/v1/admin/archive?force=" + force, null, TO_ANSWER, JsonNode.class);

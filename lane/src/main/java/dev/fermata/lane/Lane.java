@@ -2,6 +2,7 @@ package dev.fermata.lane;
 
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.archive.FenceWatch;
+import dev.fermata.core.archive.StandbyGate;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.AdminJobs;
 import dev.fermata.core.cluster.LocalReplicas;
@@ -74,6 +75,7 @@ public final class Lane implements Network.Receiver {
   private final Admin admin;
   private final Inspector inspector;
   private final Migrator migrator;
+  private final StandbyGate standbyGate;
 
   /** Null on all lanes but lane 0. */
   private final @Nullable Membership membership;
@@ -187,6 +189,7 @@ public final class Lane implements Network.Receiver {
             supervisor,
             scheduler,
             nodeState.settings().shard().monitor());
+    this.standbyGate = new StandbyGate(router, loop, nodeState.memory());
     this.membership = index == 0 ? new Membership(nodeState, router, loop, logs) : null;
 
     this.fenceWatch =
@@ -284,6 +287,11 @@ public final class Lane implements Network.Receiver {
 
   public ClientService clientService() {
     return clientService;
+  }
+
+  /** Every answer that shows a client some state must pass this. */
+  public StandbyGate standbyGate() {
+    return standbyGate;
   }
 
   public Triggers triggers() {
@@ -402,6 +410,7 @@ public final class Lane implements Network.Receiver {
     followView();
     localReplicas.tick();
     counter.enrolIfNeeded();
+    standbyGate.tick();
     nodeState.noteCallsEnded(router.lane(), worker.hasEndedItsCalls());
     if (nodeState.isStopping() || worker.isRetired()) {
       announceStop();

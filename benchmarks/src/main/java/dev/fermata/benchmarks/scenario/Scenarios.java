@@ -32,6 +32,7 @@ public final class Scenarios implements Iterable<String> {
               entry("coming-and-going", new JoinAndDrain()),
               entry("zones", new Zones()),
               entry("regions", new Regions()),
+              entry("archive", new ArchiveAcks()),
               entry("outside-faults", new OutsideFaults()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),

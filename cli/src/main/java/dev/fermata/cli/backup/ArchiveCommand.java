@@ -3,10 +3,11 @@ package dev.fermata.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
+import dev.fermata.client.Admin.ArchiveMode;
 import dev.fermata.client.Client;
+import dev.fermata.core.archive.ArchiveModes;
 import dev.fermata.node.process.Durations;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,12 @@ import picocli.CommandLine.Parameters;
     name = "archive",
     description = {
       "Starts archiving the cluster continuously, or changes how, and returns once the archive has",
-      "all that was committed before. From then on a deed leaves only when the archive has it.",
+      "all that was committed before. The archive is either a backup or a standby.",
       "Without a URL, it shows how the archive stands."
     },
     footer = {
       "%nExamples:",
-      "  fermata archive 's3://tidewell/archive?region=eu-west-1' --retain 3d --waive supplier",
+      "  fermata archive 's3://tidewell/archive?region=eu-west-1' --retain 3d --standby",
       "  fermata archive file:/mnt/far/archive --verify"
     })
 public final class ArchiveCommand implements Callable<Integer> {
@@ -49,15 +50,20 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Option(
       names = "--every",
       converter = Durations.class,
-      description = "The time between two cuts, up to 5s. Default: as it is, or 500ms.")
+      description = "The longest time between two cuts, up to 5s. Default: as it is, or 500ms.")
   private @Nullable Duration every;
 
   @Option(
-      names = "--waive",
-      split = ",",
-      paramLabel = "SERVICE",
-      description = "All the services whose deeds do not wait, or '' for none. Default: as it is.")
-  private @Nullable List<String> waived;
+      names = "--backup",
+      description =
+          "The cluster never waits for it. It can be restored, but not promoted. The default for a new archive.")
+  private boolean backup;
+
+  @Option(
+      names = "--standby",
+      description =
+          "Every answer and every call waits until the archive has it, so a promotion loses nothing.")
+  private boolean standby;
 
   @Option(names = "--verify", description = "Only reads and checks all of it. It needs no cluster.")
   private boolean verify;
@@ -68,8 +74,8 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "With --stop, once a stop has waited 15 minutes for the store: goes on without it."
-              + " Make sure that no standby has been promoted.")
+          "With --stop: goes on without the store. For a standby, a stop must first have waited"
+              + " 15 minutes, and you must make sure that it has not been promoted.")
   private boolean force;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
@@ -77,7 +83,10 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    boolean sets = retention != null || every != null || waived != null;
+    if (backup && standby) {
+      throw new IllegalArgumentException("An archive is either a --backup or a --standby.");
+    }
+    boolean sets = retention != null || every != null || backup || standby;
     if ((url == null ? verify || sets : stop) || (verify && sets) || (force && !stop)) {
       throw new IllegalArgumentException(
           "Give a URL with its settings, a URL with --verify, or --stop with no URL.");
@@ -107,15 +116,24 @@ public final class ArchiveCommand implements Callable<Integer> {
   }
 
   private JsonNode start(Client client, String archive) throws InterruptedException {
-    var services = waived == null ? null : waived.stream().filter(it -> !it.isEmpty()).toList();
-    client.admin().startArchive(archive, every, retention, services);
+    var mode = standby ? ArchiveMode.STANDBY : backup ? ArchiveMode.BACKUP : null;
+    client.admin().startArchive(archive, every, retention, mode);
     // A status has no cut while the store is away. The next cut may have been opened already.
     long wanted =
         await(client, "running", status -> status.has("latest")).at("/latest/cut").asLong() + 2;
     return await(
         client,
         "running",
-        status -> status.at("/latest/cut").asLong() >= wanted && !status.has("problem"));
+        status ->
+            status.at("/latest/cut").asLong() >= wanted
+                && !status.has("problem")
+                && hasItsMode(status));
+  }
+
+  /** A change of the mode takes effect a few cuts later. */
+  private static boolean hasItsMode(JsonNode status) {
+    return status.at("/latest/promotable").asBoolean()
+        == status.path("mode").asText().equals("standby");
   }
 
   private JsonNode stop(Client client) throws InterruptedException {
@@ -157,9 +175,12 @@ public final class ArchiveCommand implements Callable<Integer> {
                   status.at("/latest/position").asText(),
                   status.at("/latest/time").asText()));
     }
-    if (!status.path("waived").isEmpty()) {
-      text.append("The deeds of %s do not wait for it.%n".formatted(status.path("waived")));
-    }
+    text.append(
+        switch (status.path("mode").asText()) {
+          case "backup" -> "It is a backup: nothing waits for it, and it cannot be promoted.\n";
+          case "standby" -> "It is a standby: every answer and every call waits for it.\n";
+          default -> ArchiveModes.CHOOSE + "\n";
+        });
     if (status.has("problem")) {
       text.append("It has a problem: %s%n".formatted(status.path("problem").asText()));
     }

@@ -138,14 +138,13 @@ public final class ArchiveRestore extends Restore {
     }
   }
 
-  void requireCurrent() {
-    Promotion.requireCurrent(archive, archive.latest());
+  /** Refuses an archive that cannot prove that a promotion would lose nothing. */
+  void requireLossless(Promotion.Word word) {
+    var _ = Promotion.foresee(archive, System.currentTimeMillis(), word);
   }
 
-  Promotion beginFence(String heir, Promotion.Word word) {
-    var promotion = Promotion.begin(archive, heir, System.currentTimeMillis(), word);
-    goal = promotion.last();
-    return promotion;
+  void beginFence(String heir, Promotion.Word word) {
+    goal = Promotion.begin(archive, heir, System.currentTimeMillis(), word).last();
   }
 
   /** Ends the archive for the cluster that writes it, and moves the goal to its last cut. */
@@ -206,8 +205,8 @@ public final class ArchiveRestore extends Restore {
     feed(client, Piece.newBuilder().setLastState(lastState).build(), progress);
   }
 
-  void load(Client client, Promotion promotion) throws IOException {
-    feed(client, promotion.closing(), _ -> {});
+  void loadForPromotion(Client client) throws IOException {
+    feed(client, Promotion.CLOSING, _ -> {});
   }
 
   private Collection<Bookmark> bookmarks(Client client) {

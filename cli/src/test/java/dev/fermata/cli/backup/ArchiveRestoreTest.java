@@ -41,7 +41,7 @@ class ArchiveRestoreTest {
     store = StoreClients.open(dir.toUri().toString());
     new Archive(store).claimFor("old");
     for (int number = 1; number <= CUTS; number++) {
-      var cut = ArchiveCut.newBuilder().setNumber(number).setOldest(1);
+      var cut = ArchiveCut.newBuilder().setNumber(number).setOldest(1).setStandby(true);
       cut.getManifestBuilder()
           .setShards(1)
           .getOriginBuilder()
@@ -129,6 +129,8 @@ class ArchiveRestoreTest {
       CommandLine.populateCommand(
           command,
           dir.toUri().toString(),
+          promotes ? "--never-forced" : "--replicas=1",
+          promotes ? "--original" : "--port=0",
           "--peers=127.0.0.1:1",
           "--cluster=http://127.0.0.1:" + node.getAddress().getPort());
 

@@ -2,6 +2,7 @@ package dev.fermata.cli.contract;
 
 import static dev.fermata.cli.contract.Cli.fermata;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
@@ -17,7 +18,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +45,14 @@ class RegionLossIT {
   private static final int CLIENTS = 100;
   private static final List<String> NODES = List.of("n1", "n2", "n3");
 
-  private record Ack(String position, Instant at) {}
-
   /** The keys with which each operation of each workflow has arrived. */
   private final Map<String, Queue<String>> deeds = new ConcurrentHashMap<>();
 
   private final Map<String, String> tokens = new ConcurrentHashMap<>();
-  private final Map<String, Ack> acks = new ConcurrentHashMap<>();
+  private final Map<String, String> acks = new ConcurrentHashMap<>();
   private final Set<String> submitted = ConcurrentHashMap.newKeySet();
+  private final Set<String> accepted = ConcurrentHashMap.newKeySet();
+  private final Set<String> approved = ConcurrentHashMap.newKeySet();
   private final HttpServer bank = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 1_000);
 
   @TempDir Path scratch;
@@ -91,7 +91,7 @@ class RegionLossIT {
   }
 
   @Test
-  void eachPromotionKeepsAPrefixRepeatsNoDeedAndEndsEveryWorkflow() throws Exception {
+  void eachPromotionKeepsAllThatWasSeenRepeatsNoDeedAndEndsEveryWorkflow() throws Exception {
     assumeTrue(S3Server.isInstalled(), "SeaweedFS is not installed");
     try (var s3 = new S3Server(scratch.resolve("s3"))) {
       var key = Files.write(scratch.resolve("key"), new byte[32]);
@@ -116,7 +116,7 @@ class RegionLossIT {
 
   private void lose(int number, String archive, Runnable storeFault) throws InterruptedException {
     var old = LocalCluster.open(region(number));
-    fermata("archive", archive, "--cluster", old.urls().getFirst()).succeeds();
+    fermata("archive", archive, "--standby", "--cluster", old.urls().getFirst()).succeeds();
     assertThat(fermata("promote", archive, "--cluster", old.urls().getFirst()).fails())
         .contains("no standby");
     var next = region(number + 1);
@@ -127,7 +127,6 @@ class RegionLossIT {
     Await.require("the standby", () -> follower.isDone() || LocalCluster.isFoundedIn(next));
     var standby = LocalCluster.open(next);
 
-    Instant lostAt;
     try (var client = Client.of(old.urls())) {
       var clients =
           IntStream.range(0, CLIENTS)
@@ -137,7 +136,7 @@ class RegionLossIT {
       storeFault.run();
       old.kill(NODES.get(number % NODES.size()));
       tradeSome();
-      lostAt = Instant.now();
+
       NODES.stream().filter(old::isRunning).forEach(old::kill);
       clients.forEach(Thread::interrupt);
       for (var thread : clients) {
@@ -145,22 +144,15 @@ class RegionLossIT {
       }
     }
 
-    var promotedFrom = Instant.now();
     fermata("promote", archive, "--cluster", standby.urls().getFirst()).succeeds();
     try (var client = Client.of(standby.urls())) {
       var cut = requirePrefix(client);
-      var window =
-          acks.values().stream()
-              .filter(it -> it.position.compareTo(cut) > 0)
-              .map(Ack::at)
-              .reduce(lostAt, (a, b) -> a.isBefore(b) ? a : b);
-      System.out.printf(
-          "Loss %d: the acks of %d ms are lost, and it served after %d ms.%n",
-          number,
-          Duration.between(window, lostAt).toMillis(),
-          Duration.between(promotedFrom, Instant.now()).toMillis());
+      assertThat(acks.values()).allMatch(it -> it.compareTo(cut) < 0);
+      assertThatCode(() -> accepted.forEach(client::status)).doesNotThrowAnyException();
+      // Nobody repeats these approvals, so each workflow ends only if its answer was kept.
+      approved.forEach(client::await);
       follower.join().succeeds();
-      finishAll(client, cut);
+      finishAll(client);
     }
     fermata("archive", archive, "--verify").succeeds();
   }
@@ -177,7 +169,7 @@ class RegionLossIT {
         var id = UUID.randomUUID().toString();
         submitted.add(id);
         var position = trade(client, id);
-        acks.put(id, new Ack(position, Instant.now()));
+        acks.put(id, position);
       }
     } catch (InterruptedException | RuntimeException _) {
       // Its cluster is lost, and it will ask the next.
@@ -186,13 +178,16 @@ class RegionLossIT {
 
   /** Submits a workflow and posts its approval, for the first time or again. */
   private String trade(Client client, String id) throws InterruptedException {
-    if (client.start(id, "errand", new Errand.Nothing()).running()) {
+    boolean isRunning = client.start(id, "errand", new Errand.Nothing()).running();
+    accepted.add(id);
+    if (isRunning) {
       while (!tokens.containsKey(id)) {
         Thread.sleep(50);
       }
       // Otherwise all clients would keep step with the cuts, and seldom commit just before a loss.
       Thread.sleep(ThreadLocalRandom.current().nextInt(1_500));
       client.reply(tokens.get(id), new Errand.Nothing());
+      approved.add(id);
     }
     return client.await(id).position();
   }
@@ -209,12 +204,11 @@ class RegionLossIT {
     assertThat(rows.getFirst()).allMatch(it -> it.count() == 1);
     assertThat(rows.getLast()).hasSize(2).allMatch(it -> it.count() == done.size());
     acks.forEach(
-        (id, ack) ->
-            assertThat(ack.position.compareTo(cut) > 0 || done.contains(id)).as(id).isTrue());
+        (id, ack) -> assertThat(ack.compareTo(cut) > 0 || done.contains(id)).as(id).isTrue());
     return cut;
   }
 
-  private void finishAll(Client client, String cut) throws InterruptedException {
+  private void finishAll(Client client) throws InterruptedException {
     var positions = new HashMap<String, Future<String>>();
     try (var threads = Executors.newFixedThreadPool(CLIENTS, Thread.ofVirtual().factory())) {
       submitted.forEach(id -> positions.put(id, threads.submit(() -> trade(client, id))));
@@ -224,12 +218,8 @@ class RegionLossIT {
         () -> submitted.stream().noneMatch(id -> keysOf(id + "/ship").isEmpty()));
     for (var id : submitted) {
       var position = positions.get(id).resultNow();
-      var before = acks.put(id, new Ack(position, Instant.now()));
-      if (before != null && before.position.compareTo(cut) < 0) {
-        assertThat(position).as(id).isEqualTo(before.position);
-      } else if (before != null) {
-        assertThat(position).as(id).isGreaterThan(before.position);
-      }
+      var before = acks.put(id, position);
+      assertThat(before).as(id).isIn(null, position);
       assertThat(keysOf(id + "/pay")).as(id).hasSizeLessThan(2);
       assertThat(Set.copyOf(keysOf(id + "/approve"))).as(id).hasSize(1);
       assertThat(Set.copyOf(keysOf(id + "/ship"))).as(id).hasSize(1);
@@ -239,7 +229,7 @@ class RegionLossIT {
   }
 
   private void restoreAnEarlierPoint(String archive) {
-    var positions = acks.values().stream().map(Ack::position).sorted().toList();
+    var positions = acks.values().stream().sorted().toList();
     var wanted = positions.get(positions.size() - 4 * CLIENTS);
     var dir = region(LOSSES + 1);
     assertThat(fermata("restore", archive, "--dir", dir, "--at", "2001-01-01T00:00:00Z").fails())

@@ -106,24 +106,20 @@ class OldReleasesIT {
   /** Its images are of empty shards, so this build applies all that the release had logged. */
   @ParameterizedTest
   @ValueSource(strings = {"5ddb48be", "804cb734"})
-  void itsArchiveIsPromoted(String release) throws IOException {
+  void itsArchiveIsRestored(String release) throws IOException {
     openShop(release);
     var archive = Files.createDirectory(dir.resolve("archive")).toString();
     Commands.run("tar", "-xzf", FIXTURES + "/" + release + "/archive.tar.gz", "-C", archive);
     var nodes = dir.resolve("nodes");
-    var promotion =
-        fermata(
-            "promote",
-            "file:" + archive,
-            "--never-forced",
-            "--original",
-            "--dir",
-            nodes,
-            "--port",
-            0);
+    assertThat(
+            fermata("promote", "file:" + archive, "--never-forced", "--original", "--dir", nodes)
+                .fails())
+        .contains("an earlier release wrote it");
+    var restore =
+        fermata("restore", "file:" + archive, "--last-state", "--dir", nodes, "--port", 0);
     cluster = LocalCluster.up(Plan.of(nodes));
     client = Client.of(cluster.urls());
-    promotion.succeeds();
+    restore.succeeds();
 
     expectEverything(release);
   }

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class MemoryBudget {
   /** The rest is for what does not grow with the load, and for garbage. */
-  public static final int MAX_PERCENT = 80;
+  public static final int MAX_PERCENT = 84;
 
   /** What memory is held for, with its share and its ceiling in percent of the heap. */
   public enum Use {
@@ -37,6 +37,8 @@ public final class MemoryBudget {
     ATTEMPTS(2, 4),
     /** The holds that shards' leaders have granted. */
     HOLDS(3, 4),
+    /** The log that shards' leaders keep for the open cuts of backups and of the archive. */
+    OPEN_CUTS(4, 4),
     /** The histories of large workflows that have been woken. */
     WOKEN_WORKFLOWS(2, 2),
     /** The entries of workflows that homes have assigned to workers. */

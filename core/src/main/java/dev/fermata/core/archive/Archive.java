@@ -256,23 +256,6 @@ public record Archive(ObjectStore store) {
   }
 
   /**
-   * Records that a shard still took writes long after it had heard of this cut, and of no other.
-   */
-  boolean noteStallAfter(long cut) {
-    return write(nameOfStall(cut), Origin.getDefaultInstance());
-  }
-
-  /** A shard hears of a cut only as the next one is opened. */
-  boolean stalledAfter(long cut) {
-    return store.stat(nameOfStall(cut)) != null || store.stat(nameOfStall(cut - 1)) != null;
-  }
-
-  /** It lies among the first shard's log, and is pruned with that. */
-  private static String nameOfStall(long cut) {
-    return "%s/%016x-stall".formatted(folderOfLog(0), cut + 1);
-  }
-
-  /**
    * Fences the archive for the cluster that takes over, unless it has ended. Returns its end. A
    * cluster that is nearer to the store would win every race for the next cut, but stops at the
    * fence.

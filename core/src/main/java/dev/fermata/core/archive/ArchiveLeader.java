@@ -17,6 +17,7 @@ import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.SealCut;
+import dev.fermata.core.service.DeedRules;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,8 @@ public final class ArchiveLeader {
       Cuts.Cut cut,
       long atMillis,
       long quietSince,
-      long callsOut) {}
+      long callsOut,
+      boolean holdsOutput) {}
 
   private final int shard;
   private final Host host;
@@ -84,7 +86,8 @@ public final class ArchiveLeader {
   /** The mark once all that this leader has proposed is applied. */
   private ArchiveMark proposed;
 
-  private long noteStallAtMillis = Long.MIN_VALUE;
+  /** The ticket of the last cut that was opened. It starts at random, so no two leaders agree. */
+  private long lastTicket;
 
   public ArchiveLeader(
       int shard,
@@ -105,8 +108,10 @@ public final class ArchiveLeader {
     this.loop = loop;
     this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
     this.lease = lease;
-    this.gate = new DeedGate(host, loop, () -> router.view().getArchive().getCutMillis());
-    this.cutter = shard == 0 ? new Cutter(router, loop, positions, access, host) : null;
+    this.gate = new DeedGate(host, router, loop);
+    this.lastTicket = loop.random().nextLong(Long.MAX_VALUE / 2);
+    this.cutter =
+        shard == 0 ? new Cutter(router, loop, positions, access, host, this::holdsOutput) : null;
     this.abandoned = shard == 0 ? new AbandonedArchives(router, loop, access) : null;
   }
 
@@ -115,9 +120,12 @@ public final class ArchiveLeader {
       case OPEN -> open(request.getOpen(), reply);
       case SEAL -> seal(request.getSeal(), reply);
       case AWAIT -> gate.await(request.getAwait(), reply);
-      case WRITTEN -> {
-        gate.onWritten(request.getWritten());
-        reply.accept(problem(""));
+      case FLUSH -> {
+        if (cutter == null) {
+          reply.accept(problem("only shard 0 makes cuts"));
+        } else {
+          cutter.flush(reply);
+        }
       }
       case EXPLAIN, KIND_NOT_SET ->
           host.confirm(() -> reply.accept(cutter == null ? problem("") : cutter.explain()));
@@ -134,7 +142,7 @@ public final class ArchiveLeader {
       round.cut.abandon();
     }
     gate.tick();
-    noteAStall(settings);
+
     if (cutter != null) {
       cutter.tick();
     }
@@ -143,21 +151,14 @@ public final class ArchiveLeader {
     }
   }
 
-  /** Tells a later promotion that it would lose more than a moment. */
-  private void noteAStall(ArchiveSettings settings) {
-    var mark = host.mark();
-    if (CutLease.millisWithoutACut(mark, host.shardTime()) > Promotion.STALL.toMillis()
-        && Cutter.isWanted(settings)
-        && host.isOpen()
-        && loop.millis() >= noteStallAtMillis) {
-      noteStallAtMillis = loop.millis() + Promotion.STALL.toMillis();
-      access.use(
-          settings.getUrl(), it -> it.noteStallAfter(mark.getWrittenCut()), _ -> {}, _ -> {});
-    }
+  /** Whether the shard's mark has a rule, which nothing that has been proposed will end. */
+  private boolean holdsOutput() {
+    return host.mark().hasRule() && proposed.hasRule();
   }
 
   public void close() {
     access.close();
+    gate.close();
     rest();
     if (cutter != null) {
       cutter.close();
@@ -194,10 +195,13 @@ public final class ArchiveLeader {
       checkStore(request, reply);
     } else {
       var mark = request.getMark().toBuilder().setKeepAbove(shipper.needsAbove(request));
+      if (request.getKeepsRule() && proposed.hasRule()) {
+        mark.setRule(DeedRules.ALL_CALLS);
+      }
       boolean same = known.getSettingsSince() == mark.getSettingsSince();
       mark.setWrittenCut(Math.max(same ? known.getWrittenCut() : 0, request.getNumber() - 1));
       if (mark.getWallMillis() == 0) {
-        mark.setWallMillis(known.hasRule() ? known.getWallMillis() : loop.wallMillis());
+        mark.setWallMillis(StoredMark.isRunning(known) ? known.getWallMillis() : loop.wallMillis());
       }
       if (!request.hasPrevious()
           && known.getFirstImage().getSettingsSince() == mark.getSettingsSince()) {
@@ -255,18 +259,20 @@ public final class ArchiveLeader {
       round =
           new Round(
               request,
-              gate.onOpened(),
+              ++lastTicket,
               log.appliedIndex(),
               cuts.open(),
               loop.millis(),
               host.quietSince(),
-              host.callsOut());
+              host.callsOut(),
+              holdsOutput());
     }
     var opened =
         ArchiveResponse.newBuilder()
             .setTicket(round.ticket)
             .setQuietSince(round.quietSince)
-            .setCallsOut(round.callsOut);
+            .setCallsOut(round.callsOut)
+            .setHoldsOutput(round.holdsOutput);
     reply.accept(opened.setShards(host.shardsAtLastSplit()).build());
   }
 

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's right to acknowledge commits and to let calls leave, while its cluster has an archive. A
+ * A node's right to take writes and to let calls leave, while its cluster's archive is a standby. A
  * cluster that is cut off from the store cannot hear of a promotion, so it has to stop by itself.
  * All lanes share it, and {@link FenceWatch} renews it.
  *

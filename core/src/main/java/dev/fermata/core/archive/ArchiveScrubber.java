@@ -16,15 +16,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads again, round and round, all that the latest cut needs: with each new cut two older ones
- * with their spans, and one piece of an image. The cluster no longer has the bytes of a damaged
- * object, so it mends the archive with a new image of each shard that needs that object.
+ * Reads again, round and round, all that the latest cut needs: in each step one piece of an image,
+ * and two older cuts with their spans for each new one. The cluster no longer has the bytes of a
+ * damaged object, so it mends the archive with a new image of each shard that needs that object.
  */
 final class ArchiveScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
 
   /** More than are added meanwhile, so that each round ends. */
-  private static final int CUTS_AT_ONCE = 2;
+  private static final int CUTS_FOR_A_NEW_ONE = 2;
+
+  private static final int MAX_CUTS_AT_ONCE = 256;
 
   private final ArchiveAccess access;
   private final RandomGenerator random;
@@ -32,6 +34,7 @@ final class ArchiveScrubber {
   /** The damage by the name of the image that it spoils. It has only images of the latest cut. */
   private final Map<String, String> spoiled = new TreeMap<>();
 
+  private long latestAtLastStep;
   private long nextCut;
   private long nextPiece;
   private boolean busy;
@@ -53,7 +56,8 @@ final class ArchiveScrubber {
         .orElse("");
   }
 
-  void onCut(String url, ArchiveCut latest) {
+  /** Takes a step, unless the last one is still under way. */
+  void step(String url, ArchiveCut latest) {
     var images = latest.getShardsList().stream().map(ShardCut::getImage).toList();
     spoiled.keySet().retainAll(images.stream().map(ArchivedImage::getName).toList());
     if (busy) {
@@ -67,7 +71,9 @@ final class ArchiveScrubber {
       nextPiece = random.nextInt(Integer.MAX_VALUE);
     }
     long from = nextCut < first || nextCut >= latest.getNumber() ? first : nextCut;
-    long to = Math.min(end, from + CUTS_AT_ONCE);
+    long added = latestAtLastStep == 0 ? 1 : Math.max(1, latest.getNumber() - latestAtLastStep);
+    long to = Math.min(end, from + Math.min(MAX_CUTS_AT_ONCE, CUTS_FOR_A_NEW_ONE * added));
+    latestAtLastStep = latest.getNumber();
     long piece = nextPiece;
     busy = true;
     access.use(

@@ -1,16 +1,14 @@
 package dev.fermata.core.archive;
 
 import dev.fermata.core.schema.ArchiveCut;
-import dev.fermata.core.schema.ArchiveMark;
-import dev.fermata.core.schema.ArchiveSettings;
 import java.time.Duration;
 
 /**
- * What a cut promises: for a while, its cluster will not go on without the archive. A store that
- * was cut off holds the same bytes whether its cluster died or was then stopped by force, so only
- * this lease lets a promotion prove that it knows every deed.
+ * What a standby's cut promises: for a while, its cluster will not go on without the archive. A
+ * store that was cut off holds the same bytes whether its cluster died or was then stopped by
+ * force, so only this lease lets a promotion prove that it loses nothing.
  *
- * <p>Invariant: no archive is stopped by force until {@link #WAIT_BEFORE_FORCE} after its last cut
+ * <p>Invariant: no standby is stopped by force until {@link #WAIT_BEFORE_FORCE} after its last cut
  * was begun, by a monotonic clock.
  */
 public final class CutLease {
@@ -26,19 +24,13 @@ public final class CutLease {
    * can reach the store long after its cut was made.
    */
   static boolean heldAt(long fencedWallMillis, ArchiveCut last, Archive archive) {
-    return covers(fencedWallMillis - last.getWallMillis())
+    return holdsAt(fencedWallMillis, last)
         && covers(archive.fencedAtMillis() - archive.writtenAtMillis(last.getNumber()));
   }
 
-  /** Whether a shard must take no more writes, since all of them would be lost with its cluster. */
-  public static boolean hasRunOut(ArchiveMark mark, ArchiveSettings settings, long shardTime) {
-    return settings.getState() != ArchiveSettings.State.OFF
-        && millisWithoutACut(mark, shardTime) > LENGTH.toMillis();
-  }
-
-  /** It is 0 before the first cut, since nobody can rely on the archive yet. */
-  static long millisWithoutACut(ArchiveMark mark, long shardTime) {
-    return mark.getWrittenCut() == 0 ? 0 : shardTime - mark.getWrittenSince();
+  /** The same by the writers' clocks alone, which can be told before there is a fence. */
+  static boolean holdsAt(long wallMillis, ArchiveCut last) {
+    return covers(wallMillis - last.getWallMillis());
   }
 
   private static boolean covers(long ageMillis) {

@@ -18,10 +18,12 @@ import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SealCut;
+import dev.fermata.core.service.DeedRules;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -34,7 +36,11 @@ import org.slf4j.LoggerFactory;
  * on every shard, gets its position, is sealed, and is then appended to the chain.
  *
  * <p>Invariant: a cut is opened only after the one before it is known to be in the archive, and
- * shards are told that it is written only once this very try has created it.
+ * flushes are told that it is written only once this very try has created it.
+ *
+ * <p>Invariant: shards begin or cease to hold their output only once a cut has been written under
+ * the settings that ask for it. So nothing waits for a first image, and the archive says that it is
+ * no standby before anything leaves without it.
  *
  * <p>Invariant: a fenced cluster adds only cuts that were opened with every shard at rest, and each
  * has fewer calls out than the one before.
@@ -42,15 +48,21 @@ import org.slf4j.LoggerFactory;
 final class Cutter {
   private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
   private static final long WARN_EVERY_MILLIS = 10_000;
+  private static final long REMIND_EVERY_MILLIS = 60_000;
 
   /** A promotion needs a gap between two cuts to end the chain, however far away it is. */
   private static final long BETWEEN_COMPLETE_CUTS_MILLIS = 4_000;
+
+  /** Each cut is a file in one folder, and ext4 indexes only about 30 million of such names. */
+  private static final long MAX_KEPT_CUTS = 20_000_000;
 
   private final Router router;
   private final Loop loop;
   private final Sequencer positions;
   private final ArchiveAccess access;
   private final ArchiveLeader.Host host;
+  private final BooleanSupplier holdsOutput;
+  private final FlushQueue flushes;
   private final Pruner pruner;
   private final ArchiveScrubber scrubber;
   private final List<PendingRequest> requests = new ArrayList<>();
@@ -68,7 +80,10 @@ final class Cutter {
   private String storeIdentity = "";
   private String problem = "";
   private boolean busy;
-  private long beganAtMillis;
+  private Loop.@Nullable Timer pause;
+  private long remindAtMillis = Long.MIN_VALUE;
+  private long scrubAtMillis = Long.MIN_VALUE;
+  private long beganAtMillis = Long.MIN_VALUE / 2;
   private long warnAtMillis;
   private long appendedAtMillis;
   private long settingsKnownAtMillis;
@@ -78,12 +93,15 @@ final class Cutter {
       Loop loop,
       Sequencer positions,
       ArchiveAccess access,
-      ArchiveLeader.Host host) {
+      ArchiveLeader.Host host,
+      BooleanSupplier holdsOutput) {
     this.router = router;
     this.loop = loop;
     this.positions = positions;
     this.access = access;
     this.host = host;
+    this.holdsOutput = holdsOutput;
+    this.flushes = new FlushQueue(host);
     this.scrubber = new ArchiveScrubber(access, loop.random());
     this.pruner = new Pruner(access, loop);
     this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
@@ -108,17 +126,62 @@ final class Cutter {
         : problem.isEmpty() ? scrubber.problem() : problem;
   }
 
+  void flush(Consumer<ArchiveResponse> reply) {
+    flushes.add(reply);
+    tick();
+  }
+
   void tick() {
-    if (!busy && !access.isClosed() && hasWork(router.view().getArchive())) {
-      busy = true;
-      beganAtMillis = loop.millis();
-      // A deposed cutter may know a cut so old that its successor has been pruned.
-      host.confirm(() -> requests.add(ControlRequests.refresh(router, this::begin)));
+    if (access.isClosed()) {
+      return;
+    }
+    flushes.answerUnlessHolding();
+    remindOfTheChoice();
+    if (pause != null) {
+      pause.cancel();
+      pause = null;
+    }
+    if (busy || !hasWork(router.view().getArchive())) {
+      return;
+    }
+    long leftMillis = beganAtMillis + gapMillis() - loop.millis();
+    if (leftMillis > 0) {
+      pause = loop.after(leftMillis, this::tick);
+      return;
+    }
+    busy = true;
+    beganAtMillis = loop.millis();
+    requests.clear();
+    // A deposed cutter may know a cut so old that its successor has been pruned.
+    host.confirm(
+        () -> {
+          flushes.onCutBegun();
+          requests.add(ControlRequests.refresh(router, this::begin));
+        });
+  }
+
+  /** The least time from the beginning of one try to that of the next. */
+  private long gapMillis() {
+    if (flushes.isEmpty() || settings.getState() != State.RUNNING) {
+      return settings.getCutMillis();
+    }
+    long least = problem.isEmpty() ? ShardTimings.BETWEEN_FLUSHES_MILLIS : ShardTimings.TICK_MILLIS;
+    return Math.min(
+        settings.getCutMillis(), Math.max(least, settings.getRetentionMillis() / MAX_KEPT_CUTS));
+  }
+
+  private void remindOfTheChoice() {
+    if (ArchiveModes.isUnchosen(router.view().getArchive()) && loop.millis() >= remindAtMillis) {
+      remindAtMillis = loop.millis() + REMIND_EVERY_MILLIS;
+      LOG.warn(ArchiveModes.CHOOSE);
     }
   }
 
   void close() {
     requests.forEach(PendingRequest::cancel);
+    if (pause != null) {
+      pause.cancel();
+    }
   }
 
   static boolean isWanted(ArchiveSettings settings) {
@@ -199,14 +262,18 @@ final class Cutter {
   }
 
   private void open(ArchiveCut previous) {
-    var mark = ArchiveMark.newBuilder().setSettingsSince(settings.getSince());
-    // A waiver holds only once the archive tells of it, since a promotion must know.
-    boolean told = previous.getSettingsSince() == settings.getSince();
-    mark.getRuleBuilder().addAllWaived(told ? settings.getWaivedList() : List.of());
+    var mark = ArchiveMark.newBuilder().setSettingsSince(settings.getSince()).setRunning(true);
+    boolean keepsRule = previous.getSettingsSince() != settings.getSince();
+    if (!keepsRule && ArchiveModes.isStandby(settings)) {
+      mark.setRule(DeedRules.ALL_CALLS);
+    }
+    // Until shard 0 holds its output, it answers flushes at once, also about the other shards.
+    boolean mayBeStandby = ArchiveModes.isStandby(settings) && holdsOutput.getAsBoolean();
     var open =
         OpenCut.newBuilder()
             .setRound(loop.random().nextLong())
             .setUrl(settings.getUrl())
+            .setKeepsRule(keepsRule)
             .setNumber(previous.getNumber() + 1)
             .setMark(mark.setWallMillis(previous.getWallMillis()))
             .setWallMillis(loop.wallMillis())
@@ -237,6 +304,8 @@ final class Cutter {
             return;
           }
 
+          boolean isStandby =
+              mayBeStandby && opened.stream().allMatch(ArchiveResponse::getHoldsOutput);
           var cut =
               ArchiveCut.newBuilder()
                   .setComplete(isFenced())
@@ -246,7 +315,7 @@ final class Cutter {
                   .setStoreIdentity(storeIdentity)
                   .setOldest(pruner.oldestToKeep(settings, previous))
                   .setSettingsSince(settings.getSince())
-                  .addAllWaived(settings.getWaivedList());
+                  .setStandby(isStandby || isFenced());
           positions.next(access.whileOpen(position -> seal(cut, opened, position)));
         });
   }
@@ -282,11 +351,11 @@ final class Cutter {
     } else {
       draft.getManifestBuilder().setFormat(view.getRequiredFormat());
       var cut = draft.build();
-      use(archive -> archive.append(cut), created -> onAppended(cut, opened, created));
+      use(archive -> archive.append(cut), created -> onAppended(cut, created));
     }
   }
 
-  private void onAppended(ArchiveCut cut, List<ArchiveResponse> opened, boolean created) {
+  private void onAppended(ArchiveCut cut, boolean created) {
     if (!created) {
       latest = null;
       end("another writer was first");
@@ -294,11 +363,12 @@ final class Cutter {
     }
     latest = cut;
     appendedAtMillis = loop.millis();
-    scrubber.onCut(settings.getUrl(), cut);
-    end("");
-    for (int shard = 0; shard < opened.size(); shard++) {
-      ask(shard, ArchiveRequest.newBuilder().setWritten(opened.get(shard).getTicket()), _ -> {});
+    flushes.onCutWritten();
+    if (beganAtMillis >= scrubAtMillis) {
+      scrubAtMillis = beganAtMillis + settings.getCutMillis(); // Flushes do not speed it up.
+      scrubber.step(settings.getUrl(), cut);
     }
+    end("");
   }
 
   /** Goes on once every shard has answered, unless one has a problem. */
@@ -343,17 +413,13 @@ final class Cutter {
     problem = why;
     long now = loop.millis();
     if (!why.isEmpty() && now >= warnAtMillis) {
-      LOG.warn("The archive is not advancing, so deeds wait: {}", why);
+      var effect = host.mark().hasRule() ? ", so answers and calls wait" : "";
+      LOG.warn("The archive is not advancing{}: {}", effect, why);
     }
     if (why.isEmpty() || now >= warnAtMillis) {
       warnAtMillis = now + WARN_EVERY_MILLIS;
     }
-    loop.after(
-        Math.max(0, beganAtMillis + settings.getCutMillis() - now),
-        () -> {
-          requests.clear();
-          busy = false;
-          tick();
-        });
+    busy = false;
+    loop.soon(this::tick);
   }
 }

@@ -3,6 +3,7 @@ package dev.fermata.core.archive;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ShardTimings;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.HomeResponse;
@@ -14,15 +15,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Decides whether a call that has been granted may leave. A sender needs no word from here only for
  * a grant that is fresh, and that {@linkplain #needsCut needs no cut}. It is told to send, to wait,
- * or to hand its calls back. Cuts get consecutive tickets as they are opened, from a random first
- * one, so another leader's mean nothing here.
+ * or to hand its calls back.
  *
- * <p>Invariant: a grant is called archived only once a cut is written that was opened after its
+ * <p>Invariant: a grant is called archived only once a flush is answered that was sent after its
  * sender first asked. Its sender asks only after the grant was applied, so that cut has it.
  *
  * <p>Invariant: a shard that is {@linkplain ArchiveLeader.Host#isOpen closed} grants no call and
@@ -35,19 +34,14 @@ public final class DeedGate {
   public static final long LEAVES_WITHIN_MILLIS = MAX_WORD_AGE_MILLIS + CallTransport.FRESH_MILLIS;
 
   private record Waiter(
-      AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {
-    /** The reply to a message has no grant. It is recorded already, and only waits for its cut. */
-    boolean isReply() {
-      return request.getNonce() == 0;
-    }
-  }
+      AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {}
 
   private record Answer(Waiter waiter, boolean archived, long waitedMillis) {}
 
   private final ArchiveLeader.Host host;
   private final Loop loop;
-  private final LongSupplier cutMillis;
-  private final long firstTicket;
+  private final Router router;
+  private final Flushes flushes;
 
   /** Their calls count as in flight, so the home's limits on those bound this list. */
   private final List<Waiter> waiters = new ArrayList<>();
@@ -58,36 +52,27 @@ public final class DeedGate {
   /** The answers that will share the next read index check. */
   private List<Answer> answers = new ArrayList<>();
 
-  private long nextTicket;
-  private long writtenTicket;
-
-  DeedGate(ArchiveLeader.Host host, Loop loop, LongSupplier cutMillis) {
+  DeedGate(ArchiveLeader.Host host, Router router, Loop loop) {
     this.host = host;
+    this.router = router;
     this.loop = loop;
-    this.cutMillis = cutMillis;
-    this.firstTicket = loop.random().nextLong(1, Long.MAX_VALUE / 2);
-    this.nextTicket = firstTicket;
+    this.flushes = new Flushes(router, loop, this::tick);
   }
 
   public static boolean needsCut(Intent intent, HomeResponse grant) {
     return grant.hasDeedRule() && DeedRules.needsCut(intent, grant.getDeedRule());
   }
 
-  long onOpened() {
-    return nextTicket++;
-  }
-
-  void onWritten(long ticket) {
-    if (ticket >= firstTicket && ticket < nextTicket) {
-      writtenTicket = Math.max(writtenTicket, ticket);
-      tick();
-    }
+  void close() {
+    flushes.close();
   }
 
   void await(AwaitCut request, Consumer<ArchiveResponse> reply) {
-    boolean known = request.getTicket() >= firstTicket && request.getTicket() <= nextTicket;
-    var waiter =
-        new Waiter(request, known ? request.getTicket() : nextTicket, loop.millis(), reply);
+    long ticket = request.getTicket();
+    if (!request.getNeedsNoCut() && !flushes.hasIssued(ticket)) {
+      ticket = flushes.next();
+    }
+    var waiter = new Waiter(request, ticket, loop.millis(), reply);
     if (request.getNeedsNoCut() && host.isOpen()) {
       release(waiter);
     } else {
@@ -95,7 +80,10 @@ public final class DeedGate {
     }
   }
 
-  /** Answers those whose grants are archived, and those who have waited long enough. */
+  /**
+   * Answers those whose grants are archived, and those who have waited long enough. A read-only
+   * shard has all calls handed back, since its last backup must have them as unsent.
+   */
   void tick() {
     if (host.isReadOnly()) {
       paced.forEach(waiter -> answer(waiter, false));
@@ -108,7 +96,7 @@ public final class DeedGate {
     long overdue = now - loop.timings().shard().awaitCutMillis;
     var due = new ArrayList<Waiter>();
     waiters.removeIf(
-        it -> (mayGo(it) || it.cameAtMillis <= overdue || mustHandBack(it)) && due.add(it));
+        it -> (mayGo(it) || it.cameAtMillis <= overdue || host.isReadOnly()) && due.add(it));
     for (var waiter : due) {
       if (mayGo(waiter)) {
         release(waiter);
@@ -120,13 +108,8 @@ public final class DeedGate {
 
   private boolean mayGo(Waiter waiter) {
     boolean hasCut =
-        waiter.request.getNeedsNoCut() || !host.mark().hasRule() || waiter.ticket <= writtenTicket;
-    return hasCut && (waiter.isReply() || host.isOpen());
-  }
-
-  /** The last backup of a read-only cluster must have these calls as unsent. */
-  private boolean mustHandBack(Waiter waiter) {
-    return !waiter.isReply() && host.isReadOnly();
+        waiter.request.getNeedsNoCut() || !host.mark().hasRule() || flushes.isDone(waiter.ticket);
+    return hasCut && host.isOpen();
   }
 
   /** Calls that were held back would otherwise all leave at once. */
@@ -176,7 +159,9 @@ public final class DeedGate {
     long spreadMillis =
         Math.min(
             confirmed.size() * ShardTimings.BETWEEN_DEEDS_MILLIS,
-            Math.min(cutMillis.getAsLong(), loop.timings().workflow().freshGrantMillis / 2));
+            Math.min(
+                router.view().getArchive().getCutMillis(),
+                loop.timings().workflow().freshGrantMillis / 2));
     for (int i = 0; i < confirmed.size(); i++) {
       var answer = confirmed.get(i);
       var waiter = answer.waiter;
@@ -184,7 +169,7 @@ public final class DeedGate {
           ArchiveResponse.newBuilder()
               .setTicket(waiter.ticket)
               .setArchived(answer.archived && mayGo(waiter))
-              .setHandBack(mustHandBack(waiter))
+              .setHandBack(host.isReadOnly())
               .setWaitedMillis(answer.waitedMillis);
       callsOf(waiter).forEach(intent -> response.addCalls(intent.getCall()));
       long delayMillis = waiter.request.getNeedsNoCut() ? 0 : i * spreadMillis / confirmed.size();

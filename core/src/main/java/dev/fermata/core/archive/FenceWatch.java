@@ -83,7 +83,9 @@ public final class FenceWatch {
   private void onFailure(ArchiveSettings settings, String why) {
     openLooks--;
     long now = loop.millis();
-    if (!lease.covers(settings.getSince(), now) && now >= warnAtMillis) {
+    if (ArchiveModes.isStandby(settings)
+        && !lease.covers(settings.getSince(), now)
+        && now >= warnAtMillis) {
       warnAtMillis = now + ArchiveLease.LENGTH.toMillis();
       LOG.warn(
           "This node cannot tell whether another cluster has been promoted, so the shards that it"

@@ -16,11 +16,8 @@ final class MarkTimes {
   static ArchiveMark following(ArchiveMark last, ArchiveMark next, long shardTime) {
     // Under another rule, any deed may have left without a cut.
     boolean sameRule = logsLetGo(last) && last.getRule().equals(next.getRule());
-    boolean sameCut = last.getWrittenCut() == next.getWrittenCut();
-    return next.toBuilder()
-        .setWrittenSince(sameCut ? last.getWrittenSince() : shardTime)
-        .setRuleSince(sameRule ? last.getRuleSince() : shardTime)
-        .build();
+
+    return next.toBuilder().setRuleSince(sameRule ? last.getRuleSince() : shardTime).build();
   }
 
   /** Adds which of a lost sender's deeds cannot have left. */

@@ -32,6 +32,9 @@ public final class PieceFeed {
   /** A purge is a slice of long work too, but a quiet shard logs a small one every second. */
   private static final int PURGES_IN_A_PIECE = 4;
 
+  /** Each piece costs a write on the standby, and a busy standby's archive has many small cuts. */
+  private static final int CUTS_IN_A_STAGE = 64;
+
   final ReadAhead readAhead;
   private final ArchiveReader reader;
   private final int shard;
@@ -68,7 +71,7 @@ public final class PieceFeed {
       return nextOrDamage(progress, goal, closing);
     } catch (ObjectStore.Damaged e) {
       var at = progress.getBookmark();
-      long neededUpTo = at.getCut() + (at.getComplete() ? 1 : 0);
+      long neededUpTo = at.getComplete() ? at.getCut() + 1 : firstCutOf(at);
       if (at.getCut() > 0 && goal.getShards(shard).getImage().getFirstCut() > neededUpTo) {
         // The goal's own image needs nothing that old.
         return pieceOf(beginning(Stage.IMAGE, goal, progress), progress, closing);
@@ -126,11 +129,33 @@ public final class PieceFeed {
       return closes ? beginning(Stage.TAIL, goal, progress) : null;
     }
     readAhead.moveTo(at.getCut() + 1, goal.getNumber());
-    var successor = reader.cut(at.getCut() + 1);
-    if (successor.getShards(shard).getRestarted()) {
+    if (partOf(at.getCut() + 1).getRestarted()) {
       return beginning(Stage.IMAGE, goal, progress);
     }
-    return beginning(Stage.LOG, successor, progress);
+    long last = at.getCut() + 1;
+    long limit = Math.min(goal.getNumber(), at.getCut() + CUTS_IN_A_STAGE);
+    while (last < limit && joinsTheStage(last + 1, goal)) {
+      last++;
+    }
+    return beginning(Stage.LOG, reader.cut(last), progress).toBuilder()
+        .setAfterCut(at.getCut())
+        .build();
+  }
+
+  /** Only a cut with no object of its own does, so that damage stops a stage at its first cut. */
+  private boolean joinsTheStage(long cut, ArchiveCut goal) {
+    try {
+      readAhead.moveTo(cut, goal.getNumber());
+      var part = partOf(cut);
+      return !part.getRestarted()
+          && part.getSpansList().stream().allMatch(it -> it.getObject().isEmpty());
+    } catch (ObjectStore.Damaged _) {
+      return false; // The next stage begins there, and meets that.
+    }
+  }
+
+  private static long firstCutOf(Bookmark stage) {
+    return stage.getAfterCut() == 0 ? stage.getCut() : stage.getAfterCut() + 1;
   }
 
   /**
@@ -170,7 +195,7 @@ public final class PieceFeed {
         index = part.getIndex();
         commands.addAll(reader.open(part.getSpansList().getLast()).getTailList());
       } else if (stage.getStage() == Stage.LOG) {
-        nextCut = stage.getCut();
+        nextCut = firstCutOf(stage);
         index = partOf(nextCut - 1).getIndex();
       } else {
         nextImagePiece = 0;

@@ -3,16 +3,17 @@ package dev.fermata.core.archive;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.Piece;
 import java.time.Duration;
-import java.time.Instant;
 
 /**
- * The fence of an archive, and what it proves.
+ * The fence of a standby's archive. Its methods block, and refuse with an {@link
+ * IllegalArgumentException}.
+ *
+ * <p>Invariant: there is a promotion only if the archive proves that its last cut has all that
+ * anybody has seen of the old cluster. Anything else must be restored.
  *
  * @param last the cut from which the promoted cluster goes on
- * @param doubt why the old cluster may not be fenced, and may have made deeds that this cut lacks;
- *     or "" if neither can be
  */
-public record Promotion(ArchiveCut last, String doubt) {
+public record Promotion(ArchiveCut last) {
   /**
    * For this long after the fence the old cluster may still act: its lease runs out, its last calls
    * leave, and its clocks may be a little slower.
@@ -20,8 +21,8 @@ public record Promotion(ArchiveCut last, String doubt) {
   public static final Duration WAIT =
       ArchiveLease.LENGTH.plusMillis(DeedGate.LEAVES_WITHIN_MILLIS).plusSeconds(1);
 
-  /** A shard that takes writes for this long with no new cut leaves a note in the archive. */
-  static final Duration STALL = Duration.ofSeconds(30);
+  /** Each shard's last piece says with this that no workflow needs to pause. */
+  public static final Piece CLOSING = Piece.newBuilder().setLastState(true).build();
 
   /**
    * What an operator vouches for, since the store cannot show it.
@@ -45,16 +46,9 @@ public record Promotion(ArchiveCut last, String doubt) {
     }
   }
 
-  /** Refuses an archive whose cluster is known to have gone on long after its last cut. */
-  public static void requireCurrent(Archive archive, ArchiveCut latest) {
-    if (latest.getEnd() == ArchiveCut.End.NONE
-        && !latest.getComplete()
-        && archive.stalledAfter(latest.getNumber())) {
-      throw new IllegalArgumentException(
-          ("The old cluster took writes for over %d s after the archive's last cut, of %s, and a promotion would lose those."
-                  + " Nothing was changed. If that cluster runs, 'fermata archive' says there why it makes no cut. To give them up, add --accept-loss.")
-              .formatted(STALL.toSeconds(), Instant.ofEpochMilli(latest.getWallMillis())));
-    }
+  /** Returns the promotion as it would be now, or refuses it. This changes nothing. */
+  public static Promotion foresee(Archive archive, long wallMillis, Word word) {
+    return judge(archive, archive.latest(), wallMillis, word);
   }
 
   /**
@@ -62,62 +56,51 @@ public record Promotion(ArchiveCut last, String doubt) {
    * came. {@link #fence} follows after the {@link #WAIT}.
    */
   public static Promotion begin(Archive archive, String heir, long wallMillis, Word word) {
-    archive.beginFence(heir);
     var latest = archive.latest();
-    return latest.getEnd() == ArchiveCut.End.NONE && knowsLeases(latest)
-        ? judge(archive, archive.restorable(latest), latest.getNumber(), wallMillis, word)
-        : fence(archive, heir, wallMillis, word);
+    requireOpenTo(heir, latest);
+    var foreseen = judge(archive, latest, wallMillis, word);
+    archive.beginFence(heir);
+    return foreseen;
   }
 
-  /** Ends the archive, or finds the end that an earlier try has given it. It blocks. */
+  /** Ends the archive, or finds the end that an earlier try has given it. */
   public static Promotion fence(Archive archive, String heir, long wallMillis, Word word) {
+    var _ = begin(archive, heir, wallMillis, word);
     var end = archive.fenceFor(heir, wallMillis);
     requireOpenTo(heir, end);
-    return judge(
-        archive, archive.restorable(end), end.getNumber() - 1, end.getFencedWallMillis(), word);
+    return judge(archive, end, wallMillis, word);
   }
 
-  private static Promotion judge(
-      Archive archive, ArchiveCut last, long lastNumber, long fencedWallMillis, Word word) {
-    if (last.getNumber() != lastNumber) {
-      return new Promotion(last, "The archive's last cut is damaged.");
-    } else if (!word.original && !last.getStoreIdentity().equals(archive.identity())) {
-      return new Promotion(last, "This may be a copy of the store that the old cluster wrote to.");
-    } else if (!word.neverForced
-        && !last.getComplete()
-        && !CutLease.heldAt(fencedWallMillis, last, archive)) {
-      return new Promotion(
-          last,
-          "The archive had no cut in the last %d minutes, so it may have been stopped by force."
+  private static Promotion judge(Archive archive, ArchiveCut latest, long wallMillis, Word word) {
+    var last = archive.restorable(latest);
+    boolean hasEnded = latest.getEnd() != ArchiveCut.End.NONE;
+    if (!last.getStandby()) {
+      throw refusal(
+          "This archive is a backup, or an earlier release wrote it. Its cluster did not wait for it.");
+    }
+    if (last.getNumber() != latest.getNumber() - (hasEnded ? 1 : 0)) {
+      throw refusal("The archive's last cut is damaged.");
+    }
+    if (!word.original && !last.getStoreIdentity().equals(archive.identity())) {
+      throw refusal(
+          "This may be a copy of the store that the old cluster wrote to. If it is that very store, add --original.");
+    }
+    boolean isRecent =
+        latest.getEnd() == ArchiveCut.End.FENCED
+            ? CutLease.heldAt(latest.getFencedWallMillis(), last, archive)
+            : CutLease.holdsAt(wallMillis, last);
+    if (!word.neverForced && !last.getComplete() && !isRecent) {
+      throw refusal(
+          "The archive had no cut in the last %d minutes, so it may have been stopped by force. If it was not, add --never-forced."
               .formatted(CutLease.LENGTH.toMinutes()));
     }
-    return new Promotion(last, "");
+    return new Promotion(last);
   }
 
-  /** Whether the old cluster is sure to have stopped once the {@link #WAIT} is over. */
-  public boolean stopsTheOldCluster() {
-    return doubt.isEmpty() && knowsLeases(last);
-  }
-
-  /** Whether the promoted cluster is sure to have all that the old one has confirmed. */
-  public boolean losesNothing() {
-    return doubt.isEmpty() && last.getComplete();
-  }
-
-  /**
-   * Earlier releases name no store in their cuts, and stop only once they read the archive's end.
-   */
-  private static boolean knowsLeases(ArchiveCut cut) {
-    return !cut.getStoreIdentity().isEmpty();
-  }
-
-  /** What each shard's last piece says about the workflows that must pause. */
-  public Piece closing() {
-    return doubt.isEmpty()
-        ? Piece.newBuilder()
-            .setLastState(last.getWaivedCount() == 0)
-            .addAllWaived(last.getWaivedList())
-            .build()
-        : Piece.getDefaultInstance();
+  private static IllegalArgumentException refusal(String why) {
+    return new IllegalArgumentException(
+        "A promotion could lose what clients have seen. "
+            + why
+            + " To go on from this archive with that risk, stop the old cluster and run 'fermata restore'.");
   }
 }

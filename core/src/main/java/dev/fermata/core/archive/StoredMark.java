@@ -19,7 +19,12 @@ public final class StoredMark {
   /** The index above which a replica with this state must keep its log. */
   public static long keepsLogAbove(Store state) {
     var mark = read(state);
-    return mark.hasRule() ? mark.getKeepAbove() : Long.MAX_VALUE;
+    return isRunning(mark) ? mark.getKeepAbove() : Long.MAX_VALUE;
+  }
+
+  /** Whether the shard has an archive, in either mode. */
+  public static boolean isRunning(ArchiveMark mark) {
+    return mark.getRunning() || mark.hasRule();
   }
 
   public ArchiveMark get() {

@@ -1,6 +1,7 @@
 package dev.fermata.core.backup;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Command;
 import dev.fermata.core.schema.Position;
@@ -39,9 +40,6 @@ public final class Cuts {
 
   private static final Logger LOG = LoggerFactory.getLogger(Cuts.class);
 
-  /** A tail grows until the seal, which waits for the open commits. */
-  private static final long MAX_TAIL_BYTES = 64 << 20;
-
   /** One cut. It is open until it has been sealed or abandoned. */
   public final class Cut {
     private LogTail tail = new LogTail();
@@ -70,6 +68,7 @@ public final class Cuts {
 
     /** Stops collecting its tail. A seal that has been made stands. */
     public void abandon() {
+      memory.add(-tail.bytes());
       tail = new LogTail();
       open.remove(this);
       endOnceAllHavePositions();
@@ -80,9 +79,14 @@ public final class Cuts {
   private final Host host;
   private final Loop loop;
   private final List<Cut> open = new ArrayList<>();
+
+  /** A tail grows until its seal, which waits for the other shards and for the open commits. */
+  private final MemoryBudget.Account memory;
+
   private boolean begun;
 
-  public Cuts(int shard, Host host, Loop loop) {
+  public Cuts(int shard, Host host, Loop loop, MemoryBudget budget) {
+    this.memory = budget.open(MemoryBudget.Use.OPEN_CUTS);
     this.shard = shard;
     this.host = host;
     this.loop = loop;
@@ -100,9 +104,14 @@ public final class Cuts {
   public void applied(Command command, Object result) {
     for (int i = open.size() - 1; i >= 0; i--) {
       var cut = open.get(i);
+      long before = cut.tail.bytes();
       cut.tail.note(command, result);
-      if (cut.tail.bytes() > MAX_TAIL_BYTES) {
-        LOG.info("Shard {} gives up a cut after {} MiB of log", shard, MAX_TAIL_BYTES >> 20);
+      memory.add(cut.tail.bytes() - before);
+      if (memory.isExhausted()) {
+        LOG.info(
+            "Shard {} gives up a cut after {} KiB of log, for lack of memory",
+            shard,
+            cut.tail.bytes() >> 10);
         cut.abandon();
       }
     }

@@ -1,6 +1,7 @@
 package dev.fermata.core.cluster;
 
 import dev.fermata.core.archive.Archive;
+import dev.fermata.core.archive.ArchiveModes;
 import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.control.ControlRequests;
@@ -12,6 +13,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.ArchiveSettings.Mode;
 import dev.fermata.core.schema.ArchiveSettings.State;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
@@ -21,7 +23,6 @@ import dev.fermata.core.schema.Stamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -32,9 +33,11 @@ public final class ArchiveAdmin {
   private static final int MIN_RETENTION_MILLIS = 10_000;
 
   private static final String MAY_BE_PROMOTED =
-      "A promotion would still trust this archive to have every deed. ";
+      "A promotion would still trust this archive to have all that clients have seen. ";
   private static final ArchiveSettings DEFAULTS =
       ArchiveSettings.newBuilder()
+          .setMode(Mode.BACKUP)
+          .setNeverStandby(true)
           .setCutMillis(500)
           .setRetentionMillis(Duration.ofDays(7).toMillis())
           .build();
@@ -70,10 +73,9 @@ public final class ArchiveAdmin {
           present.getAbandonedList().stream()
               .filter(it -> !it.equals(url))
               .forEach(wanted::addAbandoned);
-          var unknown = new TreeSet<>(wanted.getWaivedList());
-          unknown.removeAll(jobs.router.view().getServicesMap().keySet());
-          if (!unknown.isEmpty()) {
-            job.end(invalid("The cluster has no services named " + unknown + "."));
+          wanted.setNeverStandby(wanted.getNeverStandby() && wanted.getMode() == Mode.BACKUP);
+          if (ArchiveModes.isUnchosen(present) && wanted.getMode() == Mode.UNCHOSEN) {
+            job.end(invalid(ArchiveModes.CHOOSE));
           } else if (wanted.getCutMillis() < MIN_CUT_MILLIS
               || wanted.getRetentionMillis() < MIN_RETENTION_MILLIS) {
             job.end(invalid("Cuts are at least 50 ms apart, and are kept for at least 10 s."));
@@ -95,7 +97,8 @@ public final class ArchiveAdmin {
   /**
    * Stops archiving, once the archive says that the cluster went on without it.
    *
-   * @param force stops an archive whose {@link CutLease} has run out, and tells it when it can
+   * @param force goes on without the store, and tells the archive when it can. One that has been a
+   *     standby must first let its {@link CutLease} run out
    */
   public void stop(boolean force, Stamp stamp, Consumer<Outcome<Status>> then) {
     withSettings(
@@ -108,7 +111,8 @@ public final class ArchiveAdmin {
           }
           if (ended || !force) {
             set(job, ended ? wanted.setState(State.OFF) : wanted, stamp);
-          } else if (present.getState() == State.STOPPING && millisUntilForce(present) <= 0) {
+          } else if (present.getNeverStandby()
+              || (present.getState() == State.STOPPING && millisUntilForce(present) <= 0)) {
             set(job, wanted.setState(State.OFF).addAbandoned(present.getUrl()), stamp);
           } else if (present.getState() == State.STOPPING) {
             refuse(
@@ -227,7 +231,9 @@ public final class ArchiveAdmin {
   private void report(AdminJobs.Job<Outcome<Status>> job, ArchiveCut latest, String problem) {
     var settings = jobs.router.view().getArchive();
     var forceFrom =
-        Optional.of(settings).filter(it -> it.getState() == State.STOPPING).map(this::forceFrom);
+        Optional.of(settings)
+            .filter(it -> it.getState() == State.STOPPING && !it.getNeverStandby())
+            .map(this::forceFrom);
     job.end(new Outcome.Done<>(new Status(settings, latest, problem, forceFrom)));
   }
 

@@ -58,27 +58,6 @@ final class ClientRequest<T> {
     }
   }
 
-  /** Runs the task once the archive has all that the workflow's home has applied by now. */
-  void awaitCut(long ticket, Runnable archived) {
-    if (!over) {
-      stopAsking();
-      var request = Request.newBuilder();
-      request.getArchiveBuilder().getAwaitBuilder().setWorkflow(workflow).setTicket(ticket);
-      pending =
-          router.ask(
-              Groups.ofShard(router.homeOf(workflow)),
-              request.build(),
-              loop.timings().shard().awaitCutMillis,
-              response -> {
-                if (response.getArchive().getArchived()) {
-                  archived.run();
-                } else {
-                  awaitCut(response.getArchive().getTicket(), archived);
-                }
-              });
-    }
-  }
-
   /** Counts its body against its home's bound, until it completes. */
   void hold(Door.Window window, Priority priority, int bytes) {
     window.hold(priority, bytes);
@@ -165,7 +144,7 @@ final class ClientRequest<T> {
   void deferForReadOnly() {
     end(
         new Outcome.Unknown<>(
-            "The cluster is read-only, cannot reach its archive's store, or has long added nothing to it. Send the same request again later, or to the cluster that replaces it."));
+            "The cluster is read-only, or cannot reach its standby's archive. Send the same request again later, or to the cluster that replaces it."));
   }
 
   private void giveUp() {

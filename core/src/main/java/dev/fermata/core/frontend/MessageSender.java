@@ -76,7 +76,7 @@ public final class MessageSender {
     void onResponse(HomeResponse response) {
       request.releaseBody();
       if (response.hasMessage()) {
-        onStatus(response.getMessage(), response.hasDeedRule());
+        onStatus(response.getMessage());
       } else if (response.getUnreadable().equals(Mail.NOT_CHECKED)) {
         request.refuseForOverload(Mail.NOT_CHECKED);
       } else if (response.hasUnreadable()) {
@@ -92,16 +92,9 @@ public final class MessageSender {
       }
     }
 
-    private void onStatus(MessageStatus status, boolean hasArchive) {
+    private void onStatus(MessageStatus status) {
       switch (status.getState()) {
-        case REPLIED, REFUSED -> {
-          if (hasArchive) {
-            // A reply is a deed, so a cluster that is promoted from the archive must know of it.
-            request.awaitCut(0, () -> request.done(status));
-          } else {
-            request.done(status);
-          }
-        }
+        case REPLIED, REFUSED -> request.done(status);
         case UNREAD -> onUnanswered(status, "has ended without reading this message.");
         case READ -> onUnanswered(status, "has read this message, and has ended without a reply.");
         case TOO_LATE ->

@@ -91,7 +91,9 @@ final class HostedServer {
     public void accept(Response response) {
       if (open.remove(asker, this)) {
         end();
-        asker.answer(load == null ? response : load.advising(response));
+        var advised = load == null ? response : load.advising(response);
+        asker.answer(
+            server.holdsOutput() ? advised.toBuilder().setHoldsOutput(true).build() : advised);
       }
     }
 

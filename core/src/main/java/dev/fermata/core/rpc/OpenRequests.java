@@ -58,6 +58,7 @@ final class OpenRequests {
   private final Set<String> mayHaveLostResponses = new HashSet<>();
 
   private int shardsHeardOf;
+  private long heldResponses;
   private long nextId;
   private long ticks;
 
@@ -294,7 +295,14 @@ final class OpenRequests {
     deliver(ask, packet.getResponse());
   }
 
+  long heldResponses() {
+    return heldResponses;
+  }
+
   private void deliver(PendingRequest ask, Response response) {
+    if (response.getHoldsOutput()) {
+      heldResponses++;
+    }
     if (response.getShards() > 0 && followsSplit(ask, response)) {
       return;
     }

@@ -270,6 +270,11 @@ public final class Router {
         response -> answered.accept(response.getSpace()));
   }
 
+  /** How many responses this lane has had from servers that {@link Server#holdsOutput}. */
+  public long heldResponses() {
+    return requests.heldResponses();
+  }
+
   /** Whether requests to this group have lately been finding no leader. */
   public boolean isLeaderless(int group) {
     return requests.isLeaderless(group);

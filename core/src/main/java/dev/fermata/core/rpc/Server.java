@@ -11,4 +11,9 @@ public interface Server {
    * has not answered, and the router redirects those requests.
    */
   void serve(Request request, Consumer<Response> reply);
+
+  /** Whether what its responses show must wait for the archive before it leaves the cluster. */
+  default boolean holdsOutput() {
+    return false;
+  }
 }

@@ -2,6 +2,7 @@ package dev.fermata.core.shard;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.archive.ArchiveModes;
 import dev.fermata.core.archive.SplitImageUpload;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -88,8 +89,10 @@ final class CopySource {
     ownershipOfChild = OwnedKeys.entryAfterSplit(child);
     var view = shard.router.view();
     archiveSettingsSince = view.getArchive().getSince();
+    // A split does not wait for a backup. The new shard writes its own image for that.
     upload =
         view.getArchive().getState() == ArchiveSettings.State.RUNNING
+                && ArchiveModes.isStandby(view.getArchive())
             ? new SplitImageUpload(
                 this.child,
                 view,

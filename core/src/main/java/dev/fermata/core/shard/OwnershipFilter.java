@@ -39,6 +39,11 @@ record OwnershipFilter(OwnedKeys owned, Server server) implements Server {
     }
   }
 
+  @Override
+  public boolean holdsOutput() {
+    return server.holdsOutput();
+  }
+
   private boolean isForThisShard(Request request) {
     var key = RoutingKeys.of(request);
     if (key != null) {

@@ -1,6 +1,7 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.archive.ArchiveLeader;
+import dev.fermata.core.archive.StoredMark;
 import dev.fermata.core.backup.BackupLeader;
 import dev.fermata.core.backup.Cuts;
 import dev.fermata.core.home.leader.HomeLeader;
@@ -17,6 +18,7 @@ import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.space.leader.SpaceLeader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +69,9 @@ final class ShardLeader implements Server {
             shard.replyCheck);
     programs = new ProgramFence(shard, term, home);
     collector = shard.number == 0 ? new JarCollector(shard.router, shard.loop) : null;
-    cuts = new Cuts(shard.number, new CutHost(shard, term, space), shard.loop);
+    cuts =
+        new Cuts(
+            shard.number, new CutHost(shard, term, space), shard.loop, shard.scheduler.memory());
     backup = new BackupLeader(shard.number, shard.images, cuts, shard::freeze, shard.loop);
     cleaner = new SplitCleaner(shard, term);
     strayTickets = new StrayTickets(shard);
@@ -141,12 +145,9 @@ final class ShardLeader implements Server {
 
   /** The sender of calls hears of the archive with their grant, since its own view may be old. */
   private HomeResponse withDeedRule(HomeResponse response) {
-    var mark = shard.archiveMark.get();
-    return mark.hasRule()
-            && (response.hasSends()
-                || response.hasMessage()
-                || response.getAppended().getCallsCount() > 0)
-        ? response.toBuilder().setDeedRule(mark.getRule()).build()
+    return shard.archiveMark.get().hasRule()
+            && (response.hasSends() || response.getAppended().getCallsCount() > 0)
+        ? response.toBuilder().setDeedRule(DeedRules.ALL_CALLS).build()
         : response;
   }
 
@@ -213,7 +214,8 @@ final class ShardLeader implements Server {
         .setJournalBytes(shard.home.retention().journalBytes())
         .setOutcomeBytes(shard.home.retention().outcomeBytes())
         .setChangeBytes(shard.space.recent.archive.bytes())
-        .setArchiveLagMillis(mark.hasRule() ? shard.loop.wallMillis() - mark.getWallMillis() : 0)
+        .setArchiveLagMillis(
+            StoredMark.isRunning(mark) ? shard.loop.wallMillis() - mark.getWallMillis() : 0)
         .setHolds(shard.space.holds())
         .setReservations(shard.space.tickets.table.live())
         .setReplicationLag(shard.log.replicationLag())

@@ -137,6 +137,11 @@ final class Splitter implements Server {
     }
   }
 
+  @Override
+  public boolean holdsOutput() {
+    return shard.archiveMark.get().hasRule();
+  }
+
   private Consumer<Response> counted(Consumer<Response> reply) {
     openPrepares++;
     return response -> {

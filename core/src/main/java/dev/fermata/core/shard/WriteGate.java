@@ -1,15 +1,12 @@
 package dev.fermata.core.shard;
 
 import dev.fermata.core.archive.ArchiveLease;
-import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.ServiceCensus;
-import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.WriteMode;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,16 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocks writes to a shard while the cluster is read-only, its node lacks the {@link ArchiveLease},
- * or the last {@link CutLease} has run out. Clients' writes are refused. Workers' appends, with
- * which every commit begins, wait here. Reads, and the commits that are already open, continue.
+ * Blocks writes to a shard while the cluster is read-only, or its node lacks the {@link
+ * ArchiveLease}. Clients' writes are refused. Workers' appends, with which every commit begins,
+ * wait here. Reads, and the commits that are already open, continue.
  *
  * <p>The mode comes with the view and is then logged, so a later leader obeys it even if its own
  * view is old. Invariant: once {@link #quietSince} names a mode, this shard starts, commits and
  * sends nothing until a later mode ends it.
- *
- * <p>Invariant: without the lease, no client reads tuples, or is told that a write or a workflow
- * has taken effect.
  */
 final class WriteGate implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(WriteGate.class);
@@ -38,13 +32,6 @@ final class WriteGate implements Server {
   private static final Response READ_ONLY =
       Response.newBuilder()
           .setHome(HomeResponse.newBuilder().setRefusal(HomeResponse.Refusal.READ_ONLY))
-          .build();
-
-  private static final Response NO_PAGE =
-      Response.newBuilder()
-          .setSpace(
-              SpaceResponse.newBuilder()
-                  .setPage(Page.newBuilder().setOverloaded(true).setLacksLease(true)))
           .build();
 
   private record Held(Request request, Consumer<Response> reply) {}
@@ -77,36 +64,21 @@ final class WriteGate implements Server {
   @Override
   public void serve(Request request, Consumer<Response> reply) {
     if (!isWrite(request)) {
-      leader.serve(request, underLease(request, reply));
+      leader.serve(request, reply);
     } else if (isOpen()) {
-      var answer = underLease(request, reply);
+
       openWrites++;
       leader.serve(
           request,
           response -> {
             openWrites--;
-            answer.accept(response);
+            reply.accept(response);
           });
     } else if (isFromClient(request)) {
       reply.accept(READ_ONLY);
     } else {
       held.add(new Held(request, reply));
     }
-  }
-
-  /** Checks the lease as the answer leaves, since a request can wait, and a process can freeze. */
-  private Consumer<Response> underLease(Request request, Consumer<Response> reply) {
-    if (request.getSpace().hasRead()) {
-      return response -> reply.accept(hasLease() ? response : NO_PAGE);
-    }
-    if (!request.hasHome() || !isFromClient(request)) {
-      return reply;
-    }
-    boolean write = isWrite(request);
-    return response -> {
-      boolean acknowledges = write || response.getHome().getStatus().hasEnding();
-      reply.accept(acknowledges && !hasLease() ? READ_ONLY : response);
-    };
   }
 
   void tick() {
@@ -141,14 +113,8 @@ final class WriteGate implements Server {
 
   boolean isOpen() {
     return !mode.getReadOnly()
-        && hasLease()
-        && !CutLease.hasRunOut(
-            shard.archiveMark.get(), shard.router.view().getArchive(), term.now());
-  }
-
-  private boolean hasLease() {
-    return shard.lease.allows(
-        shard.archiveMark.get(), shard.router.view().getArchive(), shard.loop.millis());
+        && shard.lease.allows(
+            shard.archiveMark.get(), shard.router.view().getArchive(), shard.loop.millis());
   }
 
   /**

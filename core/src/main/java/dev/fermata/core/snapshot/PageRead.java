@@ -245,11 +245,7 @@ final class PageRead {
   }
 
   private void onPage(ShardQuery shardQuery, Page page) {
-    if (page.getLacksLease()) {
-      finish(
-          new Outcome.Unknown<>(
-              "The cluster is fenced, or cannot reach its archive's store. Ask again later, or ask the cluster that replaces it."));
-    } else if (page.getOverloaded() && shardQuery == asked.peek()) {
+    if (page.getOverloaded() && shardQuery == asked.peek()) {
       onFirstRefused(shardQuery);
     } else if (!page.getExpired()) {
       shardQuery.answer = page;

@@ -12,7 +12,6 @@ import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.Stamp;
-import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.node.objects.StoreClients;
 import java.io.IOException;
@@ -37,7 +36,7 @@ record ArchiveRoutes(Admin admin) {
 
   private void start(Exchange exchange, Stamp stamp) {
     var form =
-        JsonBody.ofBody(exchange.body(), List.of("url", "cutMillis", "retentionSeconds", "waived"));
+        JsonBody.ofBody(exchange.body(), List.of("url", "cutMillis", "mode", "retentionSeconds"));
     var url = form.text("url");
     StoreClients.check(url);
     var asked = ArchiveSettings.newBuilder();
@@ -47,19 +46,18 @@ record ArchiveRoutes(Admin admin) {
     if (form.has("retentionSeconds")) {
       asked.setRetentionMillis(1_000L * form.count("retentionSeconds", 0, Integer.MAX_VALUE));
     }
-    if (form.has("waived")) {
-      var services = admin.map().view().getServicesMap().keySet();
-      for (var service : form.items("waived")) {
-        asked.addWaived(Namespace.DEFAULT.labelled(JsonBody.text("waived", service), services));
-      }
+    if (form.has("mode")) {
+      asked.setMode(modeOf(form.text("mode")));
     }
-    admin
-        .archive()
-        .start(
-            url,
-            it -> (form.has("waived") ? it.clearWaived() : it).mergeFrom(asked.build()),
-            stamp,
-            answering(exchange));
+    admin.archive().start(url, it -> it.mergeFrom(asked.build()), stamp, answering(exchange));
+  }
+
+  private static ArchiveSettings.Mode modeOf(String name) {
+    return switch (name) {
+      case "backup" -> ArchiveSettings.Mode.BACKUP;
+      case "standby" -> ArchiveSettings.Mode.STANDBY;
+      default -> throw new IllegalArgumentException("'mode' must be \"backup\" or \"standby\".");
+    };
   }
 
   private void stop(Exchange exchange, Stamp stamp) {
@@ -81,8 +79,7 @@ record ArchiveRoutes(Admin admin) {
     json.writeStringField("url", settings.getUrl());
     json.writeNumberField("cutMillis", settings.getCutMillis());
     json.writeNumberField("retentionSeconds", settings.getRetentionMillis() / 1_000);
-    Documents.writeTexts(
-        json, "waived", settings.getWaivedList().stream().map(Namespace.DEFAULT::label).toList());
+    json.writeStringField("mode", settings.getMode().name().toLowerCase(Locale.ROOT));
     Documents.writeIfAny(json, "problem", status.problem());
     if (status.forceFrom().isPresent()) {
       json.writeStringField("forceFrom", status.forceFrom().get().toString());
@@ -94,6 +91,7 @@ record ArchiveRoutes(Admin admin) {
       json.writeStringField(
           "position", SerialOrder.text(cut.getManifest().getOrigin().getPosition()));
       json.writeStringField("time", Instant.ofEpochMilli(cut.getWallMillis()).toString());
+      json.writeBooleanField("promotable", cut.getStandby());
       json.writeEndObject();
     }
   }

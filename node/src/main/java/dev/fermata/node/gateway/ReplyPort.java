@@ -3,6 +3,7 @@ package dev.fermata.node.gateway;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Serves only services' replies, and the probe that a load balancer needs. It takes any host and
@@ -12,14 +13,20 @@ final class ReplyPort implements Request.Handler {
   private final List<Route> routes;
   private final BodyAggregator bodies;
   private final Meters meters;
+  private final BiFunction<Request, Route, Exchange> exchanges;
 
-  ReplyPort(List<Route> all, BodyAggregator bodies, Meters meters) {
+  ReplyPort(
+      List<Route> all,
+      BodyAggregator bodies,
+      Meters meters,
+      BiFunction<Request, Route, Exchange> exchanges) {
     this.routes =
         all.stream()
             .filter(route -> route.isReply() || route.template().equals("/health/ready"))
             .toList();
     this.bodies = bodies;
     this.meters = meters;
+    this.exchanges = exchanges;
   }
 
   @Override
@@ -27,7 +34,7 @@ final class ReplyPort implements Request.Handler {
     var path = Parameters.path(request.target());
     for (var route : routes) {
       if (route.takes(request.method()) && route.matches(path)) {
-        return bodies.gather(request, route, Gateway.exchangeOf(request, route, meters));
+        return bodies.gather(request, route, exchanges.apply(request, route));
       }
     }
     new Exchange(request, _ -> {})

@@ -41,6 +41,11 @@ record Route(
     return template.startsWith("/v1/replies/");
   }
 
+  /** Whether it answers about workflows, tuples or programs, which a standby must have first. */
+  boolean showsState() {
+    return scope == Scope.NAMESPACE || isReply();
+  }
+
   /** Whether this is the liveness probe, which is answered at once and must never be refused. */
   boolean isLiveness() {
     return template.equals("/health/live");

@@ -266,6 +266,7 @@ final class Node {
               lane.inspector(),
               lane.migrator(),
               lane.triggers(),
+              lane.standbyGate(),
               meters,
               memory,
               containment.watchdog()::guard);

@@ -1024,10 +1024,9 @@ paths:
                 url: { type: string, examples: ['s3://tidewell/archive?region=eu-west-1'] }
                 cutMillis: { type: integer, minimum: 50, maximum: 5000, description: At first 500. }
                 retentionSeconds: { type: integer, minimum: 10, description: At first a week. }
-                waived:
-                  type: array
-                  items: { type: string }
-                  description: All the services whose deeds do not wait for a cut.
+                mode:
+                  enum: [backup, standby]
+                  description: A backup, the default, never delays the cluster. With a standby, every answer and every call waits until the archive has it.
       responses:
         '200': { $ref: '#/components/responses/Archive' }
         default: { $ref: '#/components/responses/Problem' }
@@ -1038,7 +1037,7 @@ paths:
         - { $ref: '#/components/parameters/Stamp' }
         - name: force
           in: query
-          description: Goes on without the store, and tells the archive when that is back. It gets 409 until a stop has waited 15 minutes, as `forceFrom` shows.
+          description: Goes on without the store, and tells the archive when that is back. If the archive has been a standby, it gets 409 until a stop has waited 15 minutes, as `forceFrom` shows.
           schema: { type: boolean }
       responses:
         '200': { $ref: '#/components/responses/Archive' }
@@ -1208,7 +1207,9 @@ components:
               url: { type: string }
               cutMillis: { type: integer }
               retentionSeconds: { type: integer }
-              waived: { type: array, items: { type: string } }
+              mode:
+                enum: [backup, standby, unchosen]
+                description: One that an earlier release started is `unchosen`. It acts as a standby, and a PUT must name its mode.
               problem: { type: string, description: Why the last try at a cut failed. }
               forceFrom: { type: string, format: date-time, description: While it is stopping. }
               latest:
@@ -1216,6 +1217,7 @@ components:
                 required: [cut, position, time]
                 properties:
                   cut: { type: integer }
+                  promotable: { type: boolean, description: The cluster shows nothing after this cut until a later cut has it. }
                   position: { type: string }
                   time: { type: string, format: date-time }
     WriteMode:

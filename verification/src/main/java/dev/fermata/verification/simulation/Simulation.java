@@ -148,7 +148,7 @@ public final class Simulation {
           archive.firstManifest(),
           archive.manifest(),
           archive.positionAskedAt(),
-          archive::promoteThrough);
+          archive::takeOverThrough);
     }
   }
 
@@ -190,6 +190,10 @@ public final class Simulation {
       new RestoreCheck(world, SerialOrder.text(origin.getPosition()), positionAskedAt)
           .judge(history, clientLoad.outcomes(), moved.outcomes());
       clientLoad.judgeReplies(moved);
+      if (archive != null) {
+        new PromotionCheck(world, SerialOrder.text(origin.getPosition()), services.lostAt())
+            .judge(history, archive.pagesBeforeLoss(), clientLoad.outcomes(), moved.outcomes());
+      }
     }
   }
 

@@ -206,6 +206,7 @@ final class HttpTarget implements Target {
             lane.inspector(),
             lane.migrator(),
             lane.triggers(),
+            lane.standbyGate(),
             METERS,
             new RequestMemory(lane.scheduler().memory(), 1),
             () -> Guard.NONE);

@@ -8,17 +8,16 @@ import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
-import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +42,7 @@ class ArchiveTest {
   /** In half of the seeds the old cluster is not dead, and goes on after the promotion. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void aPromotionKeepsAPrefixAndRepeatsNoDeed(int seed) {
+  void aPromotionKeepsEveryAckAndRepeatsNoDeed(int seed) {
     var old = Region.archived(seed, outside, it -> it.setRetentionMillis(10_000));
     var standby = Region.standby(~seed, outside);
     var ids = new ArrayList<String>();
@@ -60,7 +59,6 @@ class ArchiveTest {
     standby.promoted();
     old.fleet.scheduler.runFor(seed % 2 * 10_000L);
 
-    var cut = standby.fleet.view().getOrigin().getPosition();
     for (var id : ids) {
       standby.start(id, Integer.parseInt(id.substring(1)) % 3);
     }
@@ -73,12 +71,7 @@ class ArchiveTest {
     acknowledged.forEach(
         (id, before) -> {
           var after = standby.status(id).getEnding().getPosition();
-          assertThat(
-                  SerialOrder.isBefore(before, cut)
-                      ? after.equals(before)
-                      : SerialOrder.isBefore(cut, after))
-              .as("%s moved from %s to %s", id, before, after)
-              .isTrue();
+          assertThat(after).as(id).isEqualTo(before);
         });
     for (var id : ids) {
       assertThat(outside.keysOf(id, "once")).as(id).hasSizeLessThan(2);
@@ -93,11 +86,12 @@ class ArchiveTest {
         .status(
             id,
             30_000,
-            outcome -> {
-              if (outcome instanceof Outcome.Done<Status>(var status) && status.hasEnding()) {
-                acknowledged.put(id, status.getEnding().getPosition());
-              }
-            });
+            region.toClient(
+                outcome -> {
+                  if (outcome instanceof Outcome.Done<Status>(var status) && status.hasEnding()) {
+                    acknowledged.put(id, status.getEnding().getPosition());
+                  }
+                }));
   }
 
   private static void disturb(Region old, Region standby) {
@@ -124,7 +118,7 @@ class ArchiveTest {
   }
 
   @Test
-  void onlyDeedsWaitWhileTheStoreIsFull() {
+  void allCallsWaitWhileTheStoreIsFull() {
     var old = Region.archived(1, outside, _ -> {});
     old.store.setFull(true);
     old.start("deed", 0);
@@ -132,15 +126,13 @@ class ArchiveTest {
     old.submit("prepare", "hold", 0, _ -> {});
     old.fleet.scheduler.runFor(60_000);
 
-    assertThat(old.status("harmless").getEnding().getCommitted()).isTrue();
-    assertThat(outside.posts)
-        .extracting(CallTransport.Post::operation)
-        .containsExactly("question", "business");
+    assertThat(outside.posts).isEmpty();
 
     old.store.setFull(false);
     old.finish("deed");
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
     assertThat(outside.keysOf("prepare", "hold")).hasSize(1);
+    old.fleet.awaitThat("it commits", () -> old.status("harmless").getEnding().getCommitted());
   }
 
   @Test
@@ -222,7 +214,7 @@ class ArchiveTest {
 
   @Test
   void newLeadersGoOnFromTheLogThatWasKeptWhileTheStoreWasAway() {
-    var old = Region.archived(1, outside, it -> it.addWaived("bank").addWaived("shop"));
+    var old = Region.backedUp(1, outside);
     var images = List.copyOf(outside.objects.subMap("images", "j").keySet());
     old.store.setConditions(20, 1);
     var ids = ids(100);
@@ -235,7 +227,7 @@ class ArchiveTest {
     old.awaitCuts();
 
     assertThat(outside.objects.subMap("images", "j")).containsOnlyKeys(images);
-    assertThat(Region.standby(2, outside).promoted().rows("done")).containsOnlyKeys(ids);
+    assertThat(Region.standby(2, outside).restored().rows("done")).containsOnlyKeys(ids);
   }
 
   /** The log is no longer kept once the archive has been stopped by force. */
@@ -251,7 +243,8 @@ class ArchiveTest {
     old.fleet.scheduler.runFor(10_000);
     long before = old.archive.latest().getNumber();
     old.store.setConditions(20, 0);
-    old.startArchive(_ -> {});
+    old.startArchive(it -> it.setMode(ArchiveSettings.Mode.STANDBY));
+    old.awaitCuts();
     old.awaitCuts();
 
     assertThat(old.archive.cut(before + 1).getShardsList()).allMatch(ShardCut::getRestarted);
@@ -259,44 +252,6 @@ class ArchiveTest {
     standby.promoted().fleet.scheduler.runFor(10_000);
     assertThat(standby.rows("total")).containsEntry("all", 101L);
     assertThat(outside.keysOf("parked", "keyed")).hasSize(1);
-  }
-
-  @Test
-  void aPromotionPausesOnlyBeforeTheDeedsOfWaivedServices() {
-    var old = Region.archived(1, outside, it -> it.addWaived("shop"));
-    var other = new Region.Outside();
-    var otherOld = Region.archived(1, other, it -> it.addWaived("bank"));
-    old.<Status>done(then -> old.submit("bystander", "reminder", 20, then));
-    for (var region : List.of(old, otherOld)) {
-      region.start("parked", 20);
-      region.awaitCuts();
-    }
-
-    var waived = Region.standby(2, outside).promoted();
-    var unwaived = Region.standby(2, other).promoted();
-    List.of(waived, unwaived).forEach(it -> it.fleet.scheduler.runFor(30_000));
-
-    assertThat(waived.status("parked").getPaused().getReason()).isEqualTo("restored");
-    assertThat(outside.keysOf("parked", "keyed")).isEmpty();
-    assertThat(waived.status("bystander").getEnding().getCommitted()).isTrue();
-    assertThat(outside.keysOf("bystander", "after")).hasSize(1);
-    assertThat(other.keysOf("parked", "keyed")).hasSize(1);
-    assertThat(unwaived.status("parked").getPaused().getDetail()).contains("bank/after");
-  }
-
-  @Test
-  void aPromotionRepeatsNoAfterCommitCallOfAWaivedService() {
-    var old = Region.archived(1, outside, it -> it.addWaived("bank"));
-    old.<Status>done(then -> old.submit("parked", "reminder", 20, then));
-    old.awaitCuts();
-    old.store.setConditions(20, 1);
-    old.fleet.awaitThat("it is sent", () -> !outside.keysOf("parked", "after").isEmpty());
-
-    var promoted = Region.standby(2, outside).promoted();
-    promoted.fleet.scheduler.runFor(30_000);
-
-    assertThat(outside.keysOf("parked", "after")).hasSize(1);
-    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.cluster.ArchiveAdmin;
 import java.util.ArrayList;
@@ -106,14 +107,15 @@ class DamagedArchiveTest {
   }
 
   @Test
-  void aPromotionWithoutTheLastCutPauses() {
+  void withoutTheLastCutAPromotionIsRefusedAndARestorePauses() {
     old.start("parked", 20);
     old.fleet.scheduler.runFor(5_000);
     damage(outside.objects.ceilingKey("cuts/"), false);
-    var promoted = Region.standby(2, outside).promoted();
-    promoted.fleet.scheduler.runFor(30_000);
+    var heir = Region.standby(2, outside);
+    assertThatThrownBy(heir::promoted).hasMessageContaining("last cut is damaged");
+    heir.restored().fleet.scheduler.runFor(30_000);
 
-    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
+    assertThat(heir.status("parked").getPaused().getReason()).isEqualTo("restored");
   }
 
   private void damage(String name, boolean missing) {

@@ -2,23 +2,20 @@ package dev.fermata.verification.membership;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.archive.CutLease;
 import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Stamps;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
-import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveSettings.Mode;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,26 +36,53 @@ class FenceTest {
 
   @Test
   void aClusterThatCannotSeeItsFenceHasStoppedWhenThePromotionEnds() {
-    old.startArchive(it -> it.addWaived("bank").addWaived("shop"));
-    old.awaitCuts();
-    old.awaitCuts();
-    old.store.setConditions(20, 1);
-    old.finish("lost");
+    old.finish("kept");
     old.start("sleeper", (int) Promotion.WAIT.toSeconds() + 5);
+    old.fleet.scheduler.runFor(2_000);
+    old.store.setConditions(20, 1);
     Region.standby(2, outside).promoted();
     old.fleet.scheduler.runFor(Promotion.WAIT.toMillis());
     outside.posts.clear();
 
-    assertThat(old.fleet.<Outcome<Status>>await(then -> old.submit("late", "harmless", 0, then)))
+    assertThat(old.<Status>told(then -> old.submit("late", "harmless", 0, then)))
         .isInstanceOf(Outcome.Unknown.class);
-    assertThat(old.fleet.<Outcome<Status>>await(then -> old.clients().status("lost", 0, then)))
+    assertThat(old.<Status>told(then -> old.clients().status("kept", 0, then)))
         .isInstanceOf(Outcome.Unknown.class);
     old.fleet.machines.keySet().forEach(old.fleet::kill);
     old.fleet.machines.keySet().forEach(old.fleet::start);
     old.fleet.scheduler.runFor(30_000);
 
     assertThat(outside.posts).isEmpty();
-    assertThatThrownBy(() -> old.rows("done")).hasMessageContaining("cannot reach its archive");
+    assertThat(old.<Snapshots.Reading>told(then -> old.read("done", then)))
+        .isInstanceOf(Outcome.Unknown.class);
+  }
+
+  /** The archive has these calls, so only the lease stops them. */
+  @Test
+  void alsoIfItsCallsOnlyWaitForTheirRate() {
+    limitTheBankToOneCallASecond();
+    old.store.setFull(true);
+    IntStream.range(0, 50).forEach(i -> old.start("e" + i, 600));
+    old.fleet.scheduler.runFor(55_000);
+    old.store.setFull(false);
+    old.fleet.awaitThat("the first leaves", () -> !outside.posts.isEmpty());
+    old.fleet.scheduler.runFor(1_000);
+    old.store.setConditions(20, 1);
+    Region.standby(2, outside).promoted();
+    old.fleet.scheduler.runFor(Promotion.WAIT.toMillis());
+    int sent = outside.posts.size();
+    old.fleet.scheduler.runFor(60_000);
+
+    assertThat(outside.posts).hasSize(sent);
+  }
+
+  private void limitTheBankToOneCallASecond() {
+    var rate =
+        new ServiceSettings(
+            Map.of(), Map.of(), Map.of("bank", ServiceLimits.parseRate("1/s")), Set.of());
+    old.<Admin.Deployed>done(
+        then ->
+            old.admin().deploy(Namespace.DEFAULT, Region.JAR, rate, Set.of(), Stamps.NONE, then));
   }
 
   /** No cut has the commits when the promotion begins. */
@@ -70,7 +94,8 @@ class FenceTest {
     var acknowledged = new ArrayList<String>();
     for (int i = 0; i < 100; i++) {
       var key = "k" + i;
-      put(key, it -> acknowledged.addAll(it instanceof Outcome.Done ? List.of(key) : List.of()));
+      old.put(
+          key, it -> acknowledged.addAll(it instanceof Outcome.Done ? List.of(key) : List.of()));
       old.fleet.scheduler.runFor(50);
       if (i == 40) {
         Promotion.begin(old.archive, "standby", outside.clock.getAsLong(), NO_WORD);
@@ -85,7 +110,7 @@ class FenceTest {
     assertThat(heir.promoted().rows("done").keySet())
         .containsAll(acknowledged)
         .hasSizeGreaterThan(40);
-    assertThat(promote("standby", outside.clock.getAsLong()).losesNothing()).isTrue();
+    assertThat(promote("standby", outside.clock.getAsLong()).last().getComplete()).isTrue();
   }
 
   @Test
@@ -117,69 +142,6 @@ class FenceTest {
   }
 
   @Test
-  void aClusterThatMakesNoCutStopsTakingWritesUntilItDoes() {
-    old.store.setFull(true);
-    old.fleet.scheduler.runFor(CutLease.LENGTH.toMillis() + 5_000);
-    assertThat(old.fleet.<Outcome<Status>>await(then -> put("late", then)))
-        .isInstanceOf(Outcome.Unknown.class);
-    assertThat(old.rows("done")).isEmpty();
-
-    old.store.setFull(false);
-    old.fleet.scheduler.runFor(5_000);
-    old.finish("later");
-  }
-
-  @Test
-  void aPromotionThatIsKnownToLoseCommitsIsRefused() {
-    old.fleet.dropped =
-        (_, packet) -> packet.hasReplication() && packet.getGroup() == Groups.ofShard(0);
-    old.fleet.scheduler.runFor(40_000);
-    assertThatThrownBy(() -> Promotion.requireCurrent(old.archive, old.archive.latest()))
-        .hasMessageContaining("would lose those");
-
-    old.fleet.dropped = (_, _) -> false;
-    old.awaitCuts();
-    assertThatCode(() -> Promotion.requireCurrent(old.archive, old.archive.latest()))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void aClusterOfAReleaseWithNoLeaseIsNotCalledFenced() {
-    var last = old.archive.latest();
-    old.archive.append(
-        last.toBuilder().setNumber(last.getNumber() + 1).clearStoreIdentity().build());
-    var promotion =
-        Promotion.begin(
-            old.archive, "standby", outside.clock.getAsLong(), new Promotion.Word(false, true));
-
-    assertThat(promotion.doubt()).isEmpty();
-    assertThat(promotion.stopsTheOldCluster()).isFalse();
-    assertThat(old.archive.latest().getEnd()).isEqualTo(ArchiveCut.End.FENCED);
-  }
-
-  @Test
-  @KnownBug(number = 1047, failsWith = "the acknowledged commit")
-  void aPromotionLosesNoAcknowledgedCommit() {
-    old.store.setConditions(20, 1);
-    old.<Status>done(then -> put("k", then));
-
-    assertThat(Region.standby(2, outside).promoted().rows("done"))
-        .as("the acknowledged commit")
-        .containsKey("k");
-  }
-
-  @Test
-  void aShortOutageOfTheStoreStopsNoCommitEvenWithAFailover() {
-    old.store.setConditions(20, 1);
-    old.fleet.kill("n1");
-    old.fleet.scheduler.runFor(20_000);
-    old.submit("harmless", "harmless", 0, _ -> {});
-    old.fleet.scheduler.runFor(3_000);
-
-    assertThat(old.status("harmless").getEnding().getCommitted()).isTrue();
-  }
-
-  @Test
   void afterALongOutageAllGoesOnAndNoCallIsLost() {
     old.store.setConditions(20, 1);
     old.start("deed", 0);
@@ -206,18 +168,20 @@ class FenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void oneThatHasLeftIsNot(boolean wasWaived) {
-    old.startArchive(it -> it.addAllWaived(wasWaived ? List.of("bank") : List.of()));
+  void oneThatHasLeftIsNot(boolean wasABackup) {
+    old.startArchive(it -> it.setMode(wasABackup ? Mode.BACKUP : Mode.STANDBY));
     old.awaitCuts();
     old.awaitCuts();
-    old.store.setFull(wasWaived);
+    old.store.setFull(wasABackup);
     old.fleet.services = _ -> (post, _) -> outside.posts.add(post);
     old.start("deed", 0);
     assertThat(old.fleet.scheduler.runUntil(() -> !outside.posts.isEmpty(), 5_000)).isTrue();
-    old.store.setFull(true);
-    if (wasWaived) {
-      old.startArchive(it -> it.clearWaived());
+    if (wasABackup) {
+      old.store.setFull(false);
+      old.startArchive(it -> it.setMode(Mode.STANDBY));
+      old.fleet.awaitThat("it is a standby", () -> old.archive.latest().getStandby());
     }
+    old.store.setFull(true);
     old.fleet.scheduler.runFor(3_000);
     old.fleet.machines.keySet().forEach(old.fleet::kill);
     old.fleet.machines.keySet().forEach(old.fleet::start);
@@ -252,7 +216,7 @@ class FenceTest {
   void aClusterThatWentOnByForceStopsOnceItFindsAFence() {
     old.store.setConditions(20, 1);
     old.abandonArchive();
-    Region.standby(2, outside).promoted();
+    Promotion.fence(old.archive, "standby", 0, new Promotion.Word(true, false));
     old.store.setConditions(20, 0);
     old.fleet.scheduler.runFor(5_000);
 
@@ -275,12 +239,7 @@ class FenceTest {
 
   @Test
   void soDoesOneThatWaitsForItsRate() {
-    var rate =
-        new ServiceSettings(
-            Map.of(), Map.of(), Map.of("bank", ServiceLimits.parseRate("1/s")), Set.of());
-    old.<Admin.Deployed>done(
-        then ->
-            old.admin().deploy(Namespace.DEFAULT, Region.JAR, rate, Set.of(), Stamps.NONE, then));
+    limitTheBankToOneCallASecond();
     old.store.setFull(true);
     IntStream.range(0, 20).forEach(i -> old.start("e" + i, 600));
     old.fleet.scheduler.runFor(25_000);
@@ -306,11 +265,12 @@ class FenceTest {
     elsewhere.clock = outside.clock;
     elsewhere.bucket.identity = "a replica";
 
-    var promoted = Region.standby(2, elsewhere).promoted();
-    promoted.fleet.scheduler.runFor(30_000);
+    var heir = Region.standby(2, elsewhere);
+    assertThatThrownBy(heir::promoted).hasMessageContaining("may be a copy");
+    heir.restored().fleet.scheduler.runFor(30_000);
 
     assertThat(elsewhere.posts).isEmpty();
-    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
+    assertThat(heir.status("parked").getPaused().getReason()).isEqualTo("restored");
   }
 
   @Test
@@ -319,7 +279,7 @@ class FenceTest {
     old.store.setConditions(20, 1);
     old.abandonArchive();
 
-    assertThat(promote("standby", then).doubt()).contains("stopped by force");
+    assertThatThrownBy(() -> promote("standby", then)).hasMessageContaining("stopped by force");
   }
 
   @Test
@@ -336,11 +296,6 @@ class FenceTest {
     old.fleet.scheduler.runFor(5_000);
 
     assertThatThrownBy(() -> promote("standby", 0)).hasMessageContaining("was stopped");
-  }
-
-  private void put(String key, Consumer<Outcome<Status>> then) {
-    var put = "{'put':[{'channel':'done','key':'%s','tuple':{}}]}".replace('\'', '"');
-    old.clients().transact(key, ByteString.copyFromUtf8(put.formatted(key)), then);
   }
 
   private Promotion promote(String heir, long wallMillis) {

@@ -104,11 +104,11 @@ class LateShardTest {
     old.awaitCuts();
 
     var promoted = Region.standby(2, outside);
-    var promotion = new Promotion(old.archive.cut(cut), "");
+
     promoted.fleet.<Boolean>await(
         then ->
             promoted.loader.restore(
-                promotion.last(), promotion.closing(), () -> then.accept(true)));
+                old.archive.cut(cut), Promotion.CLOSING, () -> then.accept(true)));
     return promoted;
   }
 

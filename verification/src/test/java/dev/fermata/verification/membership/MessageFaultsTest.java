@@ -60,7 +60,7 @@ class MessageFaultsTest {
     var outcomes = new ArrayList<Outcome<MessageStatus>>();
     int repeats = (int) (Budgets.DEFAULT.queueBytes() / 3 / LONG.size());
     for (int i = 0; i < repeats; i++) {
-      clients().messages().send("w", "notes", "1", LONG, 60_000, outcomes::add);
+      clients().messages().send("w", "notes", "1", LONG, 60_000, region.toClient(outcomes::add));
       fleet.scheduler.runFor(5);
     }
 

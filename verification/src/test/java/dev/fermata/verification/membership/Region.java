@@ -13,6 +13,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
@@ -85,15 +86,22 @@ final class Region {
     List.of("n1", "n2", "n3").forEach(fleet::add);
   }
 
+  /** Its archive is a backup. */
+  static Region backedUp(long seed, Outside outside) {
+    return archived(seed, outside, it -> it.setMode(ArchiveSettings.Mode.BACKUP));
+  }
+
+  /** Its archive is a standby, unless the settings say otherwise. */
   static Region archived(long seed, Outside outside, Consumer<ArchiveSettings.Builder> settings) {
     var region = new Region(seed, outside);
     valueOf(region.fleet.found("n1", 2, 3));
     region.fleet.awaitRest();
     var services = Map.of("bank", "http://bank", "shop", "http://shop");
     region.<Admin.Deployed>done(then -> region.admin().deploy(JAR, services, then));
-    valueOf(region.startArchive(settings));
+    valueOf(region.startArchive(it -> settings.accept(it.setMode(ArchiveSettings.Mode.STANDBY))));
     outside.clock = region.fleet.scheduler.newLoop()::wallMillis;
     outside.bucket.clock = outside.clock;
+    region.awaitCuts();
     region.awaitCuts();
     return region;
   }
@@ -144,6 +152,38 @@ final class Region {
     return this;
   }
 
+  /** Lets this cluster serve from the archive's last sound cut, as {@code fermata restore} does. */
+  Region restored() {
+    var cut = archive.restorable(archive.latest());
+    fleet.<Boolean>await(
+        then -> loader.restore(cut, Piece.getDefaultInstance(), () -> then.accept(true)));
+    return this;
+  }
+
+  /**
+   * Passes an outcome on as a client gets it: through the gate for a standby. The other methods
+   * here look inside the cluster, and so see what no client has been told yet.
+   */
+  <T> Consumer<Outcome<T>> toClient(Consumer<Outcome<T>> then) {
+    return fleet.node(fleet.witness()).lane(0).standbyGate().before(then);
+  }
+
+  /** What a client is told in answer to a request. */
+  <T> Outcome<T> told(Consumer<Consumer<Outcome<T>>> request) {
+    return fleet.await(then -> request.accept(toClient(then)));
+  }
+
+  void put(String key, Consumer<Outcome<Status>> then) {
+    var put = "{'put':[{'channel':'done','key':'%s','tuple':{}}]}".replace('\'', '"');
+    clients().transact(key, ByteString.copyFromUtf8(put.formatted(key)), then);
+  }
+
+  void read(String channel, Consumer<Outcome<Snapshots.Reading>> then) {
+    var pattern = Patterns.any(ChannelId.newBuilder().setName(channel).build());
+    var query = List.of(Query.newBuilder().setPattern(pattern).setEveryKey(true).build());
+    clients().read(query, Snapshots.MAX_ROWS, null, then);
+  }
+
   void verify() {
     var latest = archive.restorable(archive.latest());
     for (int shard = 0; shard < latest.getShardsCount(); shard++) {
@@ -173,9 +213,7 @@ final class Region {
 
   /** The count under each key of a channel. */
   Map<String, Long> rows(String channel) {
-    var pattern = Patterns.any(ChannelId.newBuilder().setName(channel).build());
-    var query = List.of(Query.newBuilder().setPattern(pattern).setEveryKey(true).build());
-    Snapshots.Reading reading = done(then -> clients().read(query, Snapshots.MAX_ROWS, null, then));
+    Snapshots.Reading reading = done(then -> read(channel, then));
     return reading.results().getFirst().stream()
         .collect(Collectors.toMap(Row::getKey, Row::getCount));
   }

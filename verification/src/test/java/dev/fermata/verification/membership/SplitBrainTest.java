@@ -64,7 +64,7 @@ class SplitBrainTest {
   private void tradeFor(long millis) {
     var fleet = old.fleet;
     for (long until = fleet.scheduler.millis() + millis; fleet.scheduler.millis() < until; ) {
-      send(old, requests++, it -> acks += it instanceof Outcome.Done ? 1 : 0);
+      send(old, requests++, old.toClient(it -> acks += it instanceof Outcome.Done ? 1 : 0));
       var node = "n" + fleet.random.nextInt(1, 4);
       switch (fleet.random.nextInt(40)) {
         case 0 -> {

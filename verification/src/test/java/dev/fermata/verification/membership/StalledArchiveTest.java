@@ -1,6 +1,7 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
@@ -13,7 +14,6 @@ import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Status;
-import dev.fermata.verification.known.KnownBug;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,22 +62,23 @@ class StalledArchiveTest {
   }
 
   @Test
-  void aPromotionPausesIfTheArchiveNeverHeardOfAForcedStop() {
+  void aPromotionIsRefusedIfTheArchiveNeverHeardOfAForcedStop() {
     old.start("parked", 20);
     old.fleet.scheduler.runFor(5_000);
     old.store.setConditions(20, 1);
     old.abandonArchive();
     old.fleet.awaitThat("it commits", () -> old.rows("done").containsKey("parked"));
 
-    var promoted = Region.standby(2, outside).promoted();
-    promoted.fleet.scheduler.runFor(30_000);
+    var heir = Region.standby(2, outside);
+    assertThatThrownBy(heir::promoted).hasMessageContaining("stopped by force");
+    heir.restored().fleet.scheduler.runFor(30_000);
 
     assertThat(outside.keysOf("parked", "keyed")).hasSize(1);
-    assertThat(promoted.status("parked").getPaused().getReason()).isEqualTo("restored");
+    assertThat(heir.status("parked").getPaused().getReason()).isEqualTo("restored");
   }
 
   @Test
-  void forceIsRefusedWhileAPromotionWouldNotPause() {
+  void forceIsRefusedWhileAPromotionWouldBeAllowed() {
     old.store.setConditions(20, 1);
     assertThat(old.stopArchive(true)).asString().contains("Stop it without force");
     assertThat(old.stopArchive(false)).isInstanceOf(Outcome.Done.class);
@@ -125,20 +126,6 @@ class StalledArchiveTest {
   }
 
   @Test
-  @KnownBug(number = 1046, failsWith = "the deed of a shard that has a leader")
-  void aShardWithNoLeaderHoldsNoOtherShardsDeed() {
-    old.start("deed", 20);
-    old.fleet.scheduler.runFor(5_000);
-    int other = Groups.ofShard(1 - old.fleet.node("n1").lane(0).router().homeOf("deed"));
-    old.fleet.dropped = (_, packet) -> packet.hasReplication() && packet.getGroup() == other;
-    old.fleet.scheduler.runFor(60_000);
-
-    assertThat(outside.keysOf("deed", "keyed"))
-        .as("the deed of a shard that has a leader")
-        .hasSize(1);
-  }
-
-  @Test
   void aLongOutageOfTheStoreCostsNoShardItsLeader() {
     old.store.setConditions(60_000, 1);
     for (int i = 0; i < 60; i++) {
@@ -160,7 +147,6 @@ class StalledArchiveTest {
   }
 
   @Test
-  @KnownBug(number = 1460, failsWith = "the bytes that the nodes have charged")
   void theLogThatAnOpenCutHoldsIsChargedToItsNode() {
     old.fleet.dropped =
         (_, packet) -> packet.hasReplication() && packet.getGroup() == Groups.ofShard(1);
@@ -175,6 +161,15 @@ class StalledArchiveTest {
       charged += Stream.of(MemoryBudget.Use.values()).mapToLong(memory::used).sum();
     }
     assertThat(charged).as("the bytes that the nodes have charged").isGreaterThan(10 * 20_000);
+
+    old.fleet.dropped = (_, _) -> false;
+    old.stopArchive(false);
+    old.fleet.scheduler.runFor(20_000);
+    assertThat(old.fleet.machines.keySet())
+        .map(
+            node ->
+                old.fleet.node(node).lane(0).scheduler().memory().used(MemoryBudget.Use.OPEN_CUTS))
+        .containsOnly(0L);
   }
 
   /** Puts about so many bytes into the log of this id's home, and leaves no tuple. */

@@ -7,6 +7,7 @@ import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Piece;
@@ -103,10 +104,11 @@ class StandbyTest {
     old.<ArchiveAdmin.Status>done(then -> old.admin().archive().stop(false, Stamps.NONE, then));
     old.finish("between");
     outside.objects.clear();
-    old.startArchive(_ -> {});
+    old.startArchive(it -> it.setMode(ArchiveSettings.Mode.STANDBY));
     old.fleet.scheduler.runFor(millis);
     old.finish("last");
     old.awaitCuts();
+    old.fleet.awaitThat("it is a standby", () -> old.archive.latest().getStandby());
 
     standby.follow();
     outside.objects.subMap("images", "j").clear(); // The promotion must have no image left to load.

@@ -26,6 +26,9 @@ public final class ShardTimings extends TimingGroup {
   /** A cut of the archive keeps its tail in memory, so it is given up if its seal takes longer. */
   public static final long MAX_OPEN_CUT_MILLIS = 5_000;
 
+  /** The least time between two cuts that answers wait for. */
+  public static final long BETWEEN_FLUSHES_MILLIS = 10;
+
   /** How long a command that nobody waits for may wait for an entry to share. */
   public final long batchWindowMillis = vary(8);
 

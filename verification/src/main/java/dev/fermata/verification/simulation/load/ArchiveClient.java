@@ -2,12 +2,15 @@ package dev.fermata.verification.simulation.load;
 
 import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
+import dev.fermata.core.archive.Promotion;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveSettings;
+import dev.fermata.core.schema.ArchiveSettings.Mode;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Manifest;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Check;
@@ -26,8 +29,9 @@ import java.util.function.Consumer;
 
 /**
  * An operator with an archive whose store has faults. The store is copied at two moments of the
- * run. At the end a standby follows the first copy, and is promoted from the second, as if the
- * cluster had been lost just then.
+ * run. At the end another cluster follows the first copy, and takes over from the second, as if the
+ * old one had been lost just then. It is promoted if the archive allows that, and else restored. In
+ * some runs the operator switches between a backup and a standby.
  */
 public final class ArchiveClient {
   private static final long POLL_MILLIS = 50;
@@ -45,6 +49,10 @@ public final class ArchiveClient {
   private final NavigableMap<Long, Long> unwrittenAt = new TreeMap<>();
 
   private final List<Archive> copies = new ArrayList<>();
+  private final boolean switchesMode;
+  private Mode mode;
+  private boolean isPromotable;
+  private List<Event.ChangePage> pagesBeforeLoss = List.of();
   private boolean isStopped;
 
   public ArchiveClient(SimulatedCluster fleet, Clients clients, Services services) {
@@ -53,12 +61,17 @@ public final class ArchiveClient {
     this.clients = clients;
     this.services = services;
     this.random = SeededRandom.of(world);
+    this.mode = random.chance(0.7) ? Mode.STANDBY : Mode.BACKUP;
+    this.switchesMode = random.chance(0.25);
   }
 
-  /** Keeps the clients waiting until the archive can be restored. */
+  /**
+   * Keeps the clients waiting until the archive can be restored, or promoted if it is a standby.
+   */
   public void start() {
     var settings =
         ArchiveSettings.newBuilder()
+            .setMode(mode)
             .setCutMillis(random.pick(List.of(50, 200, 500)))
             .setRetentionMillis(random.pick(List.of(10_000, 3_600_000)))
             .build();
@@ -71,12 +84,47 @@ public final class ArchiveClient {
                     lane.admin()
                         .archive()
                         .start("memory:", it -> it.mergeFrom(settings), stamp, then),
-                _ -> awaitACut(() -> {})));
+                _ -> awaitItsMode()));
     watch();
     timeTheWaitAfter(0, world.scheduler.millis());
   }
 
+  private void awaitItsMode() {
+    awaitACut(
+        () -> {
+          if (new Archive(fleet.objects()).latest().getStandby() != (mode == Mode.STANDBY)) {
+            awaitItsMode();
+          }
+        });
+  }
+
+  private void switchModeWithin(int millis, int times) {
+    clients.later(
+        "the other mode",
+        random.between(0, millis),
+        () -> {
+          var next = mode == Mode.STANDBY ? Mode.BACKUP : Mode.STANDBY;
+          mode = next;
+          withStamp(
+              stamp ->
+                  clients.<ArchiveAdmin.Status>expectSuccess(
+                      "the change of the archive's mode",
+                      (lane, then) ->
+                          lane.admin()
+                              .archive()
+                              .start("memory:", it -> it.setMode(next), stamp, then),
+                      _ -> {
+                        if (times > 1) {
+                          switchModeWithin(millis, times - 1);
+                        }
+                      }));
+        });
+  }
+
   public void useWithin(int millis) {
+    if (switchesMode) {
+      switchModeWithin(millis / 2, random.between(1, 3));
+    }
     for (int at = random.between(0, millis); at < millis; at += random.between(0, millis)) {
       int lasts = random.between(100, 4_000);
       clients.later("a fault of the store", at, () -> disturb(lasts));
@@ -84,13 +132,27 @@ public final class ArchiveClient {
     }
     int lostAt = random.between(0, 2 * millis);
     clients.later("the standby", random.between(0, lostAt), this::copy);
-    clients.later(
-        "the loss",
-        lostAt + 1L,
-        () -> {
-          copy();
-          services.onLoss();
-        });
+    clients.later("the loss", lostAt + 1L, this::lose);
+  }
+
+  private void lose() {
+    copy();
+    try {
+      var _ = Promotion.foresee(copies.getLast(), 0, new Promotion.Word(true, false));
+      isPromotable = true;
+      pagesBeforeLoss = List.copyOf(world.history().all(Event.ChangePage.class));
+      services.onLoss();
+    } catch (IllegalArgumentException refusal) {
+      world.trace(refusal::getMessage);
+    }
+    if (!switchesMode && isPromotable != (mode == Mode.STANDBY)) {
+      world.fail(Check.EXACT_BACKUP, "a %s is promotable: %s".formatted(mode, isPromotable));
+    }
+  }
+
+  /** The pages of the change feed that clients had before the loss, if a promotion follows it. */
+  public List<Event.ChangePage> pagesBeforeLoss() {
+    return pagesBeforeLoss;
   }
 
   /**
@@ -124,22 +186,25 @@ public final class ArchiveClient {
     return copies.getLast().latest().getManifest();
   }
 
-  /** The promoted cluster has all that was confirmed by this time. */
+  /** The new cluster has all that was confirmed by this time. */
   public long positionAskedAt() {
+    if (isPromotable) {
+      return services.lostAt();
+    }
     var archive = copies.getLast();
     long before = archive.restorable(archive.latest()).getNumber() - 1;
     return Objects.requireNonNull(unwrittenAt.floorEntry(before)).getValue();
   }
 
-  public void promoteThrough(Clients target) {
+  public void takeOverThrough(Clients target) {
     BiConsumer<BackupRequest, Consumer<BackupResponse>> steps =
         (step, then) -> take(target, step, then);
-    new ArchiveLoader(copies.getFirst(), steps)
-        .follow(
-            copies.getFirst().latest(),
-            () ->
-                new ArchiveLoader(copies.getLast(), steps)
-                    .promote(0, true, () -> world.reach(CoveragePoint.PROMOTED)));
+    var last = new ArchiveLoader(copies.getLast(), steps);
+    Runnable takeOver =
+        isPromotable
+            ? () -> last.promote(0, true, () -> world.reach(CoveragePoint.PROMOTED))
+            : () -> last.restore(last.archive().latest(), Piece.getDefaultInstance(), () -> {});
+    new ArchiveLoader(copies.getFirst(), steps).follow(copies.getFirst().latest(), takeOver);
   }
 
   /** New shards are refused while too few nodes are up. */

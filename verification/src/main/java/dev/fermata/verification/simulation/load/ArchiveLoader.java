@@ -24,7 +24,7 @@ public record ArchiveLoader(
   public void promote(long wallMillis, boolean neverForced, Runnable done) {
     var promotion =
         Promotion.fence(archive, "standby", wallMillis, new Promotion.Word(neverForced, false));
-    restore(promotion.last(), promotion.closing(), done);
+    restore(promotion.last(), Promotion.CLOSING, done);
   }
 
   public void restore(ArchiveCut goal, Piece closing, Runnable done) {

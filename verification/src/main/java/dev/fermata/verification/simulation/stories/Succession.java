@@ -8,6 +8,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ArchiveCut;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.MessageStatus;
@@ -87,7 +88,9 @@ final class Succession implements Script {
 
   @Override
   public void run() {
-    open();
+    var way = random.pick(List.of(Way.values()));
+    boolean isBackup = way == Way.RESTORE && random.chance(0.5);
+    open(isBackup ? ArchiveSettings.Mode.BACKUP : ArchiveSettings.Mode.STANDBY);
     tradeFor(random.between(2_000, 5_000), 300);
     old.clients().later("the trade", 8_000, () -> {});
     injector.begin();
@@ -108,7 +111,6 @@ final class Succession implements Script {
                         "a step of the restore",
                         (lane, it) -> lane.admin().backup(step, it),
                         then));
-    var way = random.pick(List.of(Way.values()));
     world.trace(() -> way);
     if (way == Way.RESTORE) {
       restore(heir, loader, cut);
@@ -124,14 +126,20 @@ final class Succession implements Script {
     return new Site(fleet);
   }
 
-  private void open() {
+  private void open(ArchiveSettings.Mode mode) {
     old.found(PROGRAM, Map.of(Estate.SERVICE, "http://notary"));
     old.done("the plots", Site.put("plots", "plots", "", "{}", PLOTS));
     var stamp = old.stamp();
     old.<ArchiveAdmin.Status>done(
         "the archive",
-        (lane, then) -> lane.admin().archive().start("memory:", _ -> {}, stamp, then));
-    old.await("a cut", () -> archive.latest().getNumber() > 0);
+        (lane, then) ->
+            lane.admin().archive().start("memory:", it -> it.setMode(mode), stamp, then));
+    old.await(
+        "a cut",
+        () ->
+            mode == ArchiveSettings.Mode.BACKUP
+                ? archive.latest().getNumber() > 0
+                : archive.latest().getStandby());
     old.define("clerk", CLERK);
     old.define(
         "diary",
@@ -171,18 +179,14 @@ final class Succession implements Script {
     old.await("the old cluster's last cut", () -> blind || archive.latest().getComplete());
     var promotion = Promotion.fence(archive, "standby", 0, word);
     isFenced = true;
-    if (!promotion.stopsTheOldCluster() || (!blind && !promotion.losesNothing())) {
-      world.fail(Check.FINISHES, "the old cluster has not handed over. " + promotion.doubt());
-    }
-
     heir.await("the standby", heir.clients()::allAnswered);
-    loader.restore(promotion.last(), promotion.closing(), () -> {});
+    loader.restore(promotion.last(), Promotion.CLOSING, () -> {});
     tradeFor(3_000, 1_000);
     old.fleet().objects().setConditions(20, 0);
     tradeFor(3_000, 1_000);
     old.fleet().all().forEach(Computer::retire);
     heir.await("the promotion", heir.clients()::allAnswered);
-    requireAcks(heir, promotion.last(), promotion.losesNothing());
+    requireAcks(heir, promotion.last(), true);
     requireReplies(heir);
     finishAll(heir);
   }

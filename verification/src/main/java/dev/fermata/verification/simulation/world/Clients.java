@@ -50,7 +50,10 @@ public final class Clients {
     travel(
         () ->
             computer.runOnLane(
-                lane -> request.send(lane, outcome -> travel(() -> then.accept(outcome)))));
+                lane ->
+                    request.send(
+                        lane,
+                        lane.standbyGate().before(outcome -> travel(() -> then.accept(outcome))))));
   }
 
   /**
