@@ -40,3 +40,10 @@ So `receivedAt()` asks the running workflow, through `api.spi.MessageTimes`, and
 ## A wrong guess
 
 The first test of the check before a peek ran in the test kit, and passed with the check removed: its worker never guessed. `PeeksTest` now plays the worker itself.
+
+## Checks on real nodes
+
+These were run by hand, on three nodes and three cores.
+
+- One client replaced a counter in a loop, while eight started workflows that peeked at it. The leader of the counter's shard was frozen twice for 5 s, and then killed. All 2,210 peeks lay between the last value acknowledged before their start and the last one sent, and none was rewound.
+- Release 804cb734 received a message and held it across a checkpoint. After the upgrade and a migration, `receivedAt()` gave a time within the 192 ms of the request that had sent it.

@@ -3,30 +3,9 @@ package dev.fermata.core.workflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.fermata.api.Channels;
-import dev.fermata.api.Flow;
-import dev.fermata.api.Workflow;
 import org.junit.jupiter.api.Test;
 
 class PeeksTest {
-  static final class Looker {
-    record Nothing() {}
-
-    record Item(int n) {}
-
-    @Workflow
-    static int looks(Flow flow, Nothing input) {
-      var items = Channels.named("items", Item.class).at("");
-      flow.peek(items.where(Item::n, 8));
-      return flow.peek(items).map(Item::n).orElse(0);
-    }
-
-    @Workflow
-    static int looksAtTheSignal(Flow flow, Nothing input) {
-      flow.take(Channels.named("signals", Item.class).at(""));
-      return looks(flow, input);
-    }
-  }
 
   private static final Program PROGRAM = ExecutionHarness.load(Looker.class);
 

@@ -3,38 +3,17 @@ package dev.fermata.testkit.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import dev.fermata.api.Channel;
-import dev.fermata.api.Channels;
-import dev.fermata.api.Flow;
-import dev.fermata.api.Mailbox;
-import dev.fermata.api.Workflow;
 import dev.fermata.core.inspect.Replay;
 import dev.fermata.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code fermata replay} and {@code fermata show} both rest on this replay. */
 class PausedReplayTest {
-  static final class Offers {
-    record Price(long cents) {}
-
-    static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("");
-    static final Mailbox<Price, Price> ACCEPT = Mailbox.of("accept", Price.class, Price.class);
-
-    @Workflow
-    static Price offer(Flow flow, Price input) {
-      var price = flow.read(PRICES);
-      flow.publish(price);
-      flow.receive(ACCEPT);
-      flow.sleep(Duration.ofHours(1));
-      return price;
-    }
-  }
 
   @Test
   @Timeout(value = 60, threadMode = SEPARATE_THREAD)
