@@ -78,7 +78,7 @@ final class Deployment {
   }
 
   private void load() {
-    jobs.loop.offload(() -> jobs.nodeState.programs().open(jar), this::onLoaded);
+    jobs.loop.offloadProgram(() -> jobs.nodeState.programs().open(jar), this::onLoaded);
   }
 
   private void onLoaded(LoadResult loadResult) {

@@ -50,6 +50,14 @@ public interface Loop {
   /** Does slow work that shares no state on another thread, then continues on this one. */
   <T> void offload(Supplier<T> work, Consumer<T> then);
 
+  /**
+   * Like {@link #offload}, for loading a user's program. That can take many seconds, so it has
+   * threads of its own, and other slow work does not wait for it.
+   */
+  default <T> void offloadProgram(Supplier<T> work, Consumer<T> then) {
+    offload(work, then);
+  }
+
   /** How long tasks have recently had to wait to be run, which measures overload. */
   long lagMillis();
 

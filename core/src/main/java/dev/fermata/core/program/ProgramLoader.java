@@ -135,7 +135,7 @@ public final class ProgramLoader {
       deliver(loadedMeanwhile);
       return;
     }
-    loop.offload(
+    loop.offloadProgram(
         () -> cache.open(jar),
         loadResult -> {
           turn.end();

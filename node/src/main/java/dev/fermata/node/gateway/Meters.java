@@ -8,8 +8,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.http.Server;
+import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.LaneLoop;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 
 /** The registry behind {@code /metrics}, and the HTTP metrics. All lanes share it. */
@@ -43,6 +47,10 @@ public final class Meters {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<Series, Timer> requests = new ConcurrentHashMap<>();
 
+  /** A thread of their own, since metrics matter most when the node's helpers are held up. */
+  private final Executor scrapes =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("metrics").factory());
+
   public Meters() {
     List.of(
             new JvmMemoryMetrics(),
@@ -51,6 +59,10 @@ public final class Meters {
             new FileDescriptorMetrics(),
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(registry));
+    FunctionCounter.builder("fermata.log.dropped.lines", this, _ -> Logging.droppedLines())
+        .description(
+            "Log lines that were dropped, since the log was not read or could not be written")
+        .register(registry);
   }
 
   public MeterRegistry registry() {
@@ -112,7 +124,8 @@ public final class Meters {
         HttpMethod.GET,
         "/metrics",
         exchange ->
-            loop.offload(
+            loop.offloadTo(
+                scrapes,
                 exchange.principal().seesAllMetrics()
                     ? registry::scrape
                     : () -> ForeignNames.hiddenIn(registry.scrape()),

@@ -11,10 +11,13 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.TimeZone;
 
-/** Makes a process behave the same whatever its machine's language and time zone. */
+/** Makes a process behave the same whatever its machine's language, time zone and habits. */
 public final class Environment {
   /** The category of the system's error messages, in Linux's C libraries. */
   private static final int LC_MESSAGES = 5;
+
+  private static final int SIGHUP = 1;
+  private static final MemorySegment SIG_IGN = MemorySegment.ofAddress(1);
 
   private Environment() {}
 
@@ -29,20 +32,32 @@ public final class Environment {
    * words and not the error's number, so the words tell a damaged file from a full disk. Call it
    * before other threads start.
    */
-  @SuppressWarnings("restricted") // A node runs with native access, for RocksDB and Netty.
   public static void useUntranslatedErrors() {
-    if (!System.getProperty("os.name").equals("Linux")) {
-      return;
+    if (System.getProperty("os.name").equals("Linux")) {
+      try (var arena = Arena.ofConfined()) {
+        callC("setlocale", LC_MESSAGES, arena.allocateFrom("C"));
+      }
     }
+  }
+
+  /** Keeps SIGHUP from ending the process. Tools send it to a server after rotating its log. */
+  public static void ignoreHangUps() {
+    if (!System.getProperty("os.name").startsWith("Windows")) {
+      callC("signal", SIGHUP, SIG_IGN);
+    }
+  }
+
+  @SuppressWarnings("restricted") // A node runs with native access, for RocksDB and Netty.
+  private static void callC(String function, int number, MemorySegment pointer) {
     var linker = Linker.nativeLinker();
-    var setLocale =
+    var handle =
         linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("setlocale"),
+            linker.defaultLookup().findOrThrow(function),
             FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS));
-    try (var arena = Arena.ofConfined()) {
-      var _ = (MemorySegment) setLocale.invokeExact(LC_MESSAGES, arena.allocateFrom("C"));
+    try {
+      var _ = (MemorySegment) handle.invokeExact(number, pointer);
     } catch (Throwable failure) {
-      throw new IllegalStateException("Cannot set the language of the system's errors", failure);
+      throw new IllegalStateException("Cannot call the C library's " + function, failure);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fermata.node.loop;
 
+import dev.fermata.node.log.Logging;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,6 +19,7 @@ public final class Halt {
               "This node stops, so that the failure below cannot spread. Nothing that it"
                   + " acknowledged is lost. Start it again, and please report this.",
               failure);
+      Logging.flush();
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

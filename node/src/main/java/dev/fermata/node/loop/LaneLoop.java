@@ -37,6 +37,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private final SingleThreadEventLoop thread;
   private final BatchWindow batchWindow;
   private final Executor helpers;
+  private final Executor programLoaders;
   private final Consumer<Throwable> onFailure;
   private final RandomGenerator random = new BufferedSecureRandom();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -50,10 +51,15 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private volatile long lagMillis;
 
   LaneLoop(
-      EventLoop thread, BatchWindow batchWindow, Executor helpers, Consumer<Throwable> onFailure) {
+      EventLoop thread,
+      BatchWindow batchWindow,
+      Executor helpers,
+      Executor programLoaders,
+      Consumer<Throwable> onFailure) {
     this.thread = (SingleThreadEventLoop) thread;
     this.batchWindow = batchWindow;
     this.helpers = helpers;
+    this.programLoaders = programLoaders;
     this.onFailure = onFailure;
     execute(() -> batchWindow.watch(Thread.currentThread()));
     execute(SchedulerHint::raiseForThisThread);
@@ -170,7 +176,17 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    helpers.execute(
+    offloadTo(helpers, work, then);
+  }
+
+  @Override
+  public <T> void offloadProgram(Supplier<T> work, Consumer<T> then) {
+    offloadTo(programLoaders, work, then);
+  }
+
+  /** Like {@link #offload}, on the caller's own threads. */
+  public <T> void offloadTo(Executor threads, Supplier<T> work, Consumer<T> then) {
+    threads.execute(
         () -> {
           try {
             T result = work.get();

@@ -15,16 +15,27 @@ import java.util.stream.Stream;
 /** A node's threads, apart from those of its storage: a loop for each lane, and a few helpers. */
 public final class Threads implements AutoCloseable {
   private static final int HELPERS = 2;
+  private static final int PROGRAM_LOADERS = 2;
 
   /**
-   * Helpers load programs. This is far more than the stack of the sandbox that tried a program, so
-   * its static initializers fit here whatever has been compiled. Only pages that are used count.
+   * This is far more than the stack of the sandbox that tried a program, so its static initializers
+   * fit here whatever has been compiled. Only pages that are used count.
    */
-  private static final long HELPER_STACK_BYTES = 256 << 20;
+  private static final long LOADER_STACK_BYTES = 256 << 20;
 
   private final EventLoopGroup laneThreads;
   private final EventLoopGroup acceptor = Netty.eventLoops("acceptor", 1);
-  private final ExecutorService helpers;
+  private final ExecutorService helpers =
+      Executors.newFixedThreadPool(
+          HELPERS, Thread.ofPlatform().daemon().name("helper-", 0).factory());
+  private final ExecutorService programLoaders =
+      Executors.newFixedThreadPool(
+          PROGRAM_LOADERS,
+          Thread.ofPlatform()
+              .daemon()
+              .stackSize(LOADER_STACK_BYTES)
+              .name("program-loader-", 0)
+              .factory());
   private final List<LaneLoop> loops;
 
   /**
@@ -39,11 +50,11 @@ public final class Threads implements AutoCloseable {
   /** Starts threads that drive the given batch window, which other threads may share. */
   public Threads(int lanes, BatchWindow batchWindow, Consumer<Throwable> onFailure) {
     laneThreads = Netty.eventLoops("lane", lanes);
-    var named =
-        Thread.ofPlatform().daemon().stackSize(HELPER_STACK_BYTES).name("helper-", 0).factory();
-    helpers = Executors.newFixedThreadPool(HELPERS, named);
     loops =
-        Stream.generate(() -> new LaneLoop(laneThreads.next(), batchWindow, helpers, onFailure))
+        Stream.generate(
+                () ->
+                    new LaneLoop(
+                        laneThreads.next(), batchWindow, helpers, programLoaders, onFailure))
             .limit(lanes)
             .toList();
     var first = loops.getFirst();
@@ -62,6 +73,7 @@ public final class Threads implements AutoCloseable {
   @Override
   public void close() {
     helpers.shutdownNow();
+    programLoaders.shutdownNow();
     Stream.of(acceptor, laneThreads)
         .map(group -> group.shutdownGracefully(0, 0, SECONDS))
         .toList()

@@ -20,6 +20,7 @@ import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.gateway.RequestMemory;
+import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.LaneLoop;
@@ -379,6 +380,7 @@ final class Node {
       tracing.flush();
     }
     LOG.info("{} stops", options.id);
+    Logging.flush();
   }
 
   private CompletableFuture<Boolean> on(int lane, Consumer<Runnable> task) {

@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.Environment;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.storage.DiskFailure;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Mixin;
     name = "node",
     description = {
       "Runs one node in the foreground.",
-      "On SIGTERM or Ctrl-C it transfers leadership to other nodes, finishes its calls, and stops."
+      "On SIGTERM or Ctrl-C it transfers leadership to other nodes, finishes its calls, and stops.",
+      "It ignores SIGHUP."
     },
     mixinStandardHelpOptions = true,
     exitCodeList = {
@@ -43,12 +45,13 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Environment.useUntranslatedErrors();
-    Logging.configure(options.log, options.logJson, options.verbose);
+    Environment.ignoreHangUps();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
     // Netty's leak detection takes stack traces on the hot path.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     String refusal;
     try {
+      Logging.configure(options.log, options.logJson, options.verbose);
       var node = start();
       if (options.runsWarmup()) {
         node.warmUp();
@@ -60,7 +63,7 @@ public final class NodeCommand implements Callable<Integer> {
         | IllegalStateException foreseen) {
       refusal = foreseen.getMessage();
     }
-    System.err.println("fermata node: " + refusal);
+    Logging.printBeforeExit("fermata node: " + refusal);
     return 1;
   }
 

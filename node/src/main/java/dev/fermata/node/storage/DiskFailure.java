@@ -1,5 +1,6 @@
 package dev.fermata.node.storage;
 
+import dev.fermata.node.log.Logging;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,7 @@ public final class DiskFailure {
             .formatted(where, cause.getMessage() == null ? cause : cause.getMessage());
     try {
       LoggerFactory.getLogger(Storage.class).error(message, cause);
-      System.err.println(message);
+      Logging.printBeforeExit(message);
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

@@ -36,6 +36,22 @@ class LaneLoopTest {
   }
 
   @Test
+  void programsThatLoadHoldUpNoOtherSlowWork() {
+    var loaded = new CompletableFuture<String>();
+    var read = new CompletableFuture<String>();
+    try {
+      for (int program = 0; program < 10; program++) {
+        loop.offloadProgram(loaded::join, _ -> {});
+      }
+      loop.offload(() -> "an entry of the log", read::complete);
+
+      assertThat(read.join()).isEqualTo("an entry of the log");
+    } finally {
+      loaded.cancel(false);
+    }
+  }
+
+  @Test
   void writesComeAfterTheTasksOfTheirTurn() {
     var order = new ArrayList<String>();
     var done = new CompletableFuture<List<String>>();

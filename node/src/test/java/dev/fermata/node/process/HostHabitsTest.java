@@ -1,0 +1,137 @@
+package dev.fermata.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real node on a host that does what hosts ordinarily do to a server. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HostHabitsTest {
+  /** Fills standard error, a pipe that nobody reads, until a write to it would block. */
+  private static final String FILL_STDERR =
+      "dd if=/dev/zero of=/dev/fd/3 bs=512 oflag=nonblock 3>&2 2>/dev/null";
+
+  private static final int ENDED_BY_SIGTERM = 143;
+
+  @TempDir private Path dir;
+  private final HttpClient http = HttpClient.newHttpClient();
+  private int port;
+  private int peerPort;
+  private Process node;
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    node.destroyForcibly().waitFor();
+    http.shutdownNow();
+  }
+
+  @Test
+  void itCommitsAndStopsThoughNobodyReadsItsLog() throws Exception {
+    start(FILL_STDERR);
+
+    var founding = "{'peers': ['127.0.0.1:%d'], 'shards': 1, 'replicas': 1}".formatted(peerPort);
+    insist("POST", "/v1/admin/founding", founding);
+    var put = "{'put': [{'channel': 'notes', 'key': 'k', 'tuple': {}}]}";
+    assertThat(insist("PUT", "/v1/transactions/t", put)).contains("committed");
+    assertThat(insist("GET", "/metrics", "")).contains("fermata_log_dropped_lines_total 0");
+
+    signal("TERM");
+    assertThat(node.waitFor()).isEqualTo(ENDED_BY_SIGTERM);
+    assertThat(node.getErrorStream().readAllBytes()).as("the pipe was full").containsOnly(0);
+  }
+
+  @Test
+  void itExitsOnBadInputThoughNobodyReadsWhy() throws Exception {
+    start(FILL_STDERR, "--scrub-rate", "0");
+
+    assertThat(node.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void itOutlivesARotationWithSighupAndWritesItsLastLineToTheNewFile() throws Exception {
+    var log = dir.resolve("node.log");
+    start(":", "--log", log.toString());
+    insist("GET", "/health/live", "");
+
+    Files.move(log, dir.resolve("node.log.1"));
+    signal("HUP");
+    insist("GET", "/health/live", "");
+    signal("TERM");
+
+    assertThat(node.waitFor()).isEqualTo(ENDED_BY_SIGTERM);
+    assertThat(log).content().contains("n1 stops");
+  }
+
+  @Test
+  void itSaysThatItCannotWriteItsLog() throws Exception {
+    start(":", "--log", dir.toString());
+
+    assertThat(refusal()).contains("Cannot write the log", "--log");
+  }
+
+  private String refusal() throws Exception {
+    var said = node.errorReader().readAllAsString();
+    assertThat(node.waitFor()).as(said).isEqualTo(1);
+    assertThat(said).doesNotContain("\tat ");
+    return said;
+  }
+
+  /** Starts a node from a shell, after a command that prepares its surroundings. */
+  private void start(String preparation, String... options) throws IOException {
+    try (var one = new ServerSocket(0);
+        var other = new ServerSocket(0)) {
+      port = one.getLocalPort();
+      peerPort = other.getLocalPort();
+    }
+    var command = new ArrayList<>(List.of("sh", "-c", preparation + "; exec \"$@\"", "sh"));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx400m", "-XX:TieredStopAtLevel=1"));
+    command.addAll(
+        List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(NodeCommand.class.getName(), "--no-jit-warmup", "--id", "n1"));
+    command.addAll(List.of("--data", dir.resolve("data").toString()));
+    command.addAll(List.of("--port", "" + port, "--peer-port", "" + peerPort));
+    command.addAll(List.of(options));
+    node = new ProcessBuilder(command).start();
+  }
+
+  private void signal(String name) throws Exception {
+    var kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid()).start();
+    assertThat(kill.waitFor()).isZero();
+  }
+
+  /** Repeats a request until its outcome is known, which must be a success. */
+  private String insist(String method, String path, String body) throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+            .build();
+    while (true) {
+      assertThat(node.isAlive()).as("the node runs").isTrue();
+      try {
+        var response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        if (response.statusCode() < 500) {
+          assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+          return response.body();
+        }
+      } catch (IOException _) {
+        // It does not listen yet.
+      }
+      Thread.sleep(100);
+    }
+  }
+}
