@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-resolver-dns</artifactId>
+      <artifactId>netty-resolver</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

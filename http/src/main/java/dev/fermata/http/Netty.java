@@ -9,42 +9,46 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.resolver.AddressResolver;
-import io.netty.resolver.dns.DnsAddressResolverGroup;
-import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.resolver.AddressResolverGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import java.security.Security;
 
 /** Netty's event loops and the sockets that fit them: epoll where there is one, and else NIO. */
 public final class Netty {
   private static final ChannelFactory<SocketChannel> SOCKETS =
       Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
 
-  private static final ChannelFactory<DatagramChannel> DATAGRAMS =
-      Epoll.isAvailable() ? EpollDatagramChannel::new : NioDatagramChannel::new;
+  /**
+   * How long the JDK remembers a lookup or its failure. Its own 30 s and 10 s would hide a peer
+   * that has moved. This only spares the name server a query for each of many new connections.
+   */
+  private static final String NAME_CACHE_SECONDS = "1";
 
-  /** Caps DNS caching: Docker's answers last ten minutes, but a new container has a new address. */
-  private static final int MAX_DNS_SECONDS = 5;
-
-  /** The JDK's resolver would block the event loop. */
-  private static final DnsAddressResolverGroup RESOLVERS =
-      new DnsAddressResolverGroup(
-          new DnsNameResolverBuilder()
-              .datagramChannelFactory(DATAGRAMS)
-              .socketChannelFactory(SOCKETS)
-              .ttl(0, MAX_DNS_SECONDS));
+  private static final AddressResolverGroup<InetSocketAddress> RESOLVERS =
+      new AddressResolverGroup<>() {
+        @Override
+        protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
+          return new SystemResolver(loop).asAddressResolver();
+        }
+      };
 
   private Netty() {}
+
+  /** Makes the whole process notice soon when a name changes. Call it before the first lookup. */
+  public static void cacheNamesBriefly() {
+    Security.setProperty("networkaddress.cache.ttl", NAME_CACHE_SECONDS);
+    Security.setProperty("networkaddress.cache.negative.ttl", NAME_CACHE_SECONDS);
+  }
 
   /** Each loop's thread starts with its first task. */
   public static EventLoopGroup eventLoops(String name, int count) {

@@ -1,5 +1,6 @@
 package dev.fermata.node.process;
 
+import dev.fermata.http.Netty;
 import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.Environment;
 import dev.fermata.node.loop.Halt;
@@ -46,6 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() {
     Environment.useUntranslatedErrors();
     Environment.ignoreHangUps();
+    Netty.cacheNamesBriefly();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
     // Netty's leak detection takes stack traces on the hot path.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");

@@ -16,7 +16,6 @@ import dev.fermata.node.transport.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -291,12 +290,7 @@ final class Options {
   }
 
   InetAddress ownAddress() throws IOException {
-    var name = bind == null ? host : bind;
-    try {
-      return InetAddress.getByName(name);
-    } catch (UnknownHostException e) {
-      throw new IOException("Cannot find the address of '" + name + "'. Check --host.", e);
-    }
+    return OwnAddress.of(host, bind, seeds);
   }
 
   /** Returns this node's share of the machine's cores. */

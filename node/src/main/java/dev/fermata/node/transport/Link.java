@@ -41,6 +41,8 @@ final class Link extends ByteToMessageDecoder {
   interface Owner {
     void received(String node, Packet packet);
 
+    default void greeted(Link link) {}
+
     default void wrote(int bytes) {}
 
     /** Signals that no more packets may be sent on this link. None were lost. */
@@ -69,6 +71,7 @@ final class Link extends ByteToMessageDecoder {
   private boolean greeted;
   private boolean compresses;
   private boolean closed;
+  private boolean retiresEarly;
   private boolean owesKeepAlive;
   private boolean awaitsReply = true;
   private int silentTicks;
@@ -204,13 +207,23 @@ final class Link extends ByteToMessageDecoder {
     return Directory.isAddress(sender) && directory.isClusterPeer(theirs);
   }
 
+  /** Ends the link in good order after its first second, even if it is in use. */
+  void retireEarly() {
+    retiresEarly = true;
+  }
+
+  private boolean isTurnOver() {
+    return retiresEarly && greeted && ageTicks >= TICKS_WHILE_YOUNG;
+  }
+
   void tick() {
     ageTicks++;
     if (greeted && isFromTwin() != directory.isTwin(theirs)) {
       close(new IOException("the cluster has since chosen another machine for its id"));
     } else if (awaitsReply && ++silentTicks > TICKS_UNTIL_SILENT) {
       close(new IOException("it timed out"));
-    } else if (++idleTicks == TICKS_UNTIL_IDLE) {
+    } else if (++idleTicks == TICKS_UNTIL_IDLE || isTurnOver()) {
+      retiresEarly = false;
       owner.retired(this);
       awaitsReply = true;
       Frame.write(outgoing(0), Kind.BYE);
@@ -282,6 +295,7 @@ final class Link extends ByteToMessageDecoder {
     }
     theirs = hello;
     greeted = true;
+    owner.greeted(this);
     flush();
   }
 

@@ -5,7 +5,6 @@ import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
-import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** One lane's links: it makes them on demand, and chooses one when both ends have dialled. */
 final class Links implements Link.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
-  private static final long MILLIS_BETWEEN_DIALS = 100;
 
   /** Backpressure: senders that can wait do so above this. The remaining room is for the others. */
   private static final long CONGESTED_BYTES = 4 << 20;
@@ -38,12 +36,12 @@ final class Links implements Link.Owner {
   private final LaneLoop loop;
   private final Directory directory;
   private final Sockets sockets;
+  private final Dialler dialler;
   private final BiConsumer<String, Packet> deliver;
   private final Consumer<String> lost;
   private final LinkCounters counters;
   private final Map<String, Link> ordinary = new HashMap<>();
   private final Map<String, Link> bulky = new HashMap<>();
-  private final Map<String, Long> nextDialAt = new HashMap<>();
 
   /** All open links, including those that only receive until their idle timeout. */
   private final Set<Link> open = new HashSet<>();
@@ -62,6 +60,7 @@ final class Links implements Link.Owner {
     this.loop = loop;
     this.directory = directory;
     this.sockets = sockets;
+    this.dialler = new Dialler(loop, directory, sockets);
     this.deliver = deliver;
     this.lost = lost;
     this.counters = counters;
@@ -120,20 +119,8 @@ final class Links implements Link.Owner {
   private Link dialSoon(String node, boolean bulk) {
     var link = open(node, bulk);
     current(bulk).put(node, link);
-    long now = loop.millis();
-    long at = Math.max(now, nextDialAt.getOrDefault(node, now));
-    nextDialAt.put(node, at + MILLIS_BETWEEN_DIALS);
-    loop.after(at - now, () -> dial(link));
+    dialler.dialSoon(link);
     return link;
-  }
-
-  private void dial(Link link) {
-    var address = directory.chooseToDial(link.node);
-    if (address == null) {
-      link.close(new IOException("its address is not known"));
-      return;
-    }
-    sockets.connect(loop, address, link::attach, link::close);
   }
 
   private Link open(String node, boolean bulk) {
@@ -184,6 +171,11 @@ final class Links implements Link.Owner {
   }
 
   @Override
+  public void greeted(Link link) {
+    dialler.greeted(link);
+  }
+
+  @Override
   public void wrote(int bytes) {
     counters.writes().increment();
     counters.bytes().add(bytes);
@@ -197,6 +189,7 @@ final class Links implements Link.Owner {
   @Override
   public void closed(Link link, Throwable why) {
     open.remove(link);
+    dialler.closed(link, why);
     if (why instanceof ProtocolException || why instanceof SSLHandshakeException) {
       sockets.warnOf(link.node, why);
     }

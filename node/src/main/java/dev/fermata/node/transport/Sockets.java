@@ -13,6 +13,10 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +33,13 @@ final class Sockets {
 
   private static final long NANOS_BETWEEN_WARNINGS = 10_000_000_000L;
   private static final WriteBufferWaterMark COUNT_EVERY_BYTE = new WriteBufferWaterMark(1, 1);
+
+  /** Name servers shuffle their answers, and a dialler that takes them in turn must miss none. */
+  private static final Comparator<InetAddress> IPV4_FIRST =
+      Comparator.comparing(
+          InetAddress::getAddress,
+          Comparator.<byte[]>comparingInt(bytes -> bytes.length)
+              .thenComparing(Arrays::compareUnsigned));
 
   private final InetAddress own;
   private final Doorway doorway = new Doorway(Descriptors.forHandshakes());
@@ -68,7 +79,41 @@ final class Sockets {
     }
   }
 
-  void connect(LaneLoop loop, Address to, Consumer<Channel> connected, Consumer<Throwable> failed) {
+  /** Finds the addresses of a name that this node's own can connect to, in a fixed order. */
+  void resolve(
+      LaneLoop loop, Address name, Consumer<List<InetAddress>> found, Consumer<Throwable> failed) {
+    var unresolved = InetSocketAddress.createUnresolved(name.host(), name.port());
+    var lookup = Netty.resolver(loop.thread()).resolveAll(unresolved);
+    Runnable report =
+        () -> {
+          if (!lookup.isSuccess()) {
+            failed.accept(lookup.cause());
+            return;
+          }
+          var addresses = lookup.getNow().stream().map(InetSocketAddress::getAddress);
+          var usable = addresses.filter(this::isOfOwnFamily).distinct().sorted(IPV4_FIRST).toList();
+          if (usable.isEmpty()) {
+            var why = "%s has no address of the same IP version as %s";
+            failed.accept(
+                new UnknownHostException(why.formatted(name.host(), own.getHostAddress())));
+          } else {
+            found.accept(usable);
+          }
+        };
+    var _ = lookup.addListener(_ -> loop.run(report));
+  }
+
+  private boolean isOfOwnFamily(InetAddress address) {
+    return own.isAnyLocalAddress() || own.getAddress().length == address.getAddress().length;
+  }
+
+  /** Connects to one of a name's addresses. With TLS, the certificate must be for the name. */
+  void connect(
+      LaneLoop loop,
+      Address to,
+      InetAddress at,
+      Consumer<Channel> connected,
+      Consumer<Throwable> failed) {
     var connecting =
         Netty.client(loop.thread())
             .option(ChannelOption.TCP_NODELAY, true)
@@ -79,7 +124,7 @@ final class Sockets {
                     ? new ChannelInboundHandlerAdapter()
                     : security.forOutgoingPeer(to.host(), to.port()))
             .connect(
-                InetSocketAddress.createUnresolved(to.host(), to.port()),
+                new InetSocketAddress(at, to.port()),
                 own.isAnyLocalAddress() ? null : new InetSocketAddress(own, 0));
     var _ =
         connecting.addListener(

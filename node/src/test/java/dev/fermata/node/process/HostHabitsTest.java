@@ -2,6 +2,7 @@ package dev.fermata.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.node.Namespaces;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -34,7 +35,9 @@ class HostHabitsTest {
 
   @AfterEach
   void stop() throws InterruptedException {
-    node.destroyForcibly().waitFor();
+    if (node != null) {
+      node.destroyForcibly().waitFor();
+    }
     http.shutdownNow();
   }
 
@@ -82,6 +85,34 @@ class HostHabitsTest {
     assertThat(refusal()).contains("Cannot write the log", "--log");
   }
 
+  @Test
+  void itRefusesToStartOnLoopbackIfItsSeedIsOnAnotherMachine() throws Exception {
+    start(
+        withDebiansHostsFile(), "--host", "n1.shop.test", "--seeds", "n1.shop.test:1,192.0.2.1:1");
+
+    assertThat(refusal()).contains("loopback address 127.0.1.1", "seed 192.0.2.1:1", "--bind");
+  }
+
+  @Test
+  void itSaysThatItsNameIsLoopbackAndWhyItCannotReachEachSeed() throws Exception {
+    start(
+        withDebiansHostsFile(), "--host", "n1.shop.test", "--seeds", "127.0.0.9:1,no.shop.test:1");
+
+    var lines = node.errorReader().lines();
+    var warnings =
+        lines.filter(it -> it.matches(".* WARN +(OwnAddress|Dialler): .*")).limit(3).toList();
+    assertThat(String.join("\n", warnings))
+        .contains(
+            "loopback address 127.0.1.1 on this machine, so no other machine can reach",
+            "Cannot reach 127.0.0.9:1, since the connection to 127.0.0.9 fails",
+            "Cannot reach no.shop.test:1, since the lookup of no.shop.test fails");
+  }
+
+  private List<String> withDebiansHostsFile() throws Exception {
+    var hosts = Files.writeString(dir.resolve("hosts"), "127.0.1.1 n1.shop.test\n");
+    return Namespaces.after("mount --bind '" + hosts + "' /etc/hosts");
+  }
+
   private String refusal() throws Exception {
     var said = node.errorReader().readAllAsString();
     assertThat(node.waitFor()).as(said).isEqualTo(1);
@@ -91,12 +122,16 @@ class HostHabitsTest {
 
   /** Starts a node from a shell, after a command that prepares its surroundings. */
   private void start(String preparation, String... options) throws IOException {
+    start(List.of("sh", "-c", preparation + "; exec \"$@\"", "sh"), options);
+  }
+
+  private void start(List<String> launcher, String... options) throws IOException {
     try (var one = new ServerSocket(0);
         var other = new ServerSocket(0)) {
       port = one.getLocalPort();
       peerPort = other.getLocalPort();
     }
-    var command = new ArrayList<>(List.of("sh", "-c", preparation + "; exec \"$@\"", "sh"));
+    var command = new ArrayList<>(launcher);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx400m", "-XX:TieredStopAtLevel=1"));
     command.addAll(
