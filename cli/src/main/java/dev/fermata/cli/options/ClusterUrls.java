@@ -84,7 +84,7 @@ public final class ClusterUrls {
 
   private static String tokenIn(Path file) {
     try {
-      var token = String.join(" ", TextFiles.uncommentedLines(TextFiles.read(file))).strip();
+      var token = TextFiles.uncommented(TextFiles.read(file));
       if (!token.matches("[!-~]+")) {
         throw new IOException(file + " should hold one token, as 'fermata token' prints it.");
       }

@@ -363,7 +363,7 @@ final class Options {
       throw new IllegalArgumentException("Give either --zone or --zone-file.");
     }
     try {
-      return TextFiles.read(zoneFile).strip();
+      return TextFiles.uncommented(TextFiles.read(zoneFile));
     } catch (IOException e) {
       throw new IllegalArgumentException("Cannot read --zone-file: " + e.getMessage(), e);
     }

@@ -196,7 +196,7 @@ public final class Authority {
                 Extension.authorityKeyIdentifier,
                 false,
                 ids.createAuthorityKeyIdentifier(own.getPublicKey()));
-    return sign(node, Pem.key(folder.read(Folder.AUTHORITY_KEY), own));
+    return sign(node, Pem.anyKey(folder.read(Folder.AUTHORITY_KEY), own));
   }
 
   private X509v3CertificateBuilder draft(

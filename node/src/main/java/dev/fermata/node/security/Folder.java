@@ -51,8 +51,8 @@ record Folder(Path path) {
   }
 
   byte[] tokensKey() {
-    var key = read(TOKENS_KEY).strip();
-    if (!key.matches("[0-9a-f]{" + 2 * Tokens.KEY_BYTES + "}")) {
+    var key = TextFiles.uncommented(read(TOKENS_KEY));
+    if (!key.matches("[0-9a-fA-F]{" + 2 * Tokens.KEY_BYTES + "}")) {
       throw new IllegalStateException(path.resolve(TOKENS_KEY) + " is damaged. Copy it again.");
     }
     return HexFormat.of().parseHex(key);

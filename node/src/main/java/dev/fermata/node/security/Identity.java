@@ -4,7 +4,6 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
@@ -15,7 +14,7 @@ import java.util.Set;
 record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificate> authorities) {
   static Identity read(Folder folder) throws GeneralSecurityException {
     var chain = Pem.certificates(folder.read(Folder.CERTIFICATE));
-    var key = Pem.key(folder.read(Folder.KEY), chain.getFirst());
+    var key = Pem.anyKey(folder.read(Folder.KEY), chain.getFirst());
     var identity = new Identity(chain, key, Pem.certificates(folder.read(Folder.AUTHORITY)));
     if (identity.expiry().isBefore(Instant.now())) {
       throw new GeneralSecurityException("its certificate expired at " + identity.expiry());
@@ -23,7 +22,6 @@ record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificat
     if (chain.getFirst().getSubjectAlternativeNames() == null) {
       throw new GeneralSecurityException("its certificate names no host");
     }
-    identity.requireMatchingKey();
     return identity;
   }
 
@@ -52,23 +50,6 @@ record Identity(List<X509Certificate> chain, PrivateKey key, List<X509Certificat
     } catch (GeneralSecurityException e) {
       throw new GeneralSecurityException(
           "its certificate is not valid under " + Folder.AUTHORITY, e);
-    }
-  }
-
-  private void requireMatchingKey() throws GeneralSecurityException {
-    var kind = key.getAlgorithm();
-    var signature =
-        Signature.getInstance(
-            switch (kind) {
-              case "EC" -> "SHA256withECDSA";
-              case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
-              default -> kind;
-            });
-    signature.initSign(key);
-    var signed = signature.sign();
-    signature.initVerify(chain.getFirst().getPublicKey());
-    if (!signature.verify(signed)) {
-      throw new GeneralSecurityException("its key is not its certificate's");
     }
   }
 

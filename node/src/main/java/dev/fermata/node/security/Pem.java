@@ -1,28 +1,30 @@
 package dev.fermata.node.security;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.util.io.pem.PemReader;
 
-/** Certificates and keys as text. A node's own need only the JDK, so that it starts quickly. */
+/**
+ * Certificates and keys in PEM. As for OpenSSL, a file may have text and other parts around them.
+ */
 public final class Pem {
   private static final Base64.Encoder LINES = Base64.getMimeEncoder(64, new byte[] {'\n'});
+
+  private static final List<String> CERTIFICATE_LABELS =
+      List.of("CERTIFICATE", "X509 CERTIFICATE", "PKCS7");
 
   private Pem() {}
 
@@ -32,12 +34,23 @@ public final class Pem {
   }
 
   public static List<X509Certificate> certificates(String pem) throws GeneralSecurityException {
-    var in = new ByteArrayInputStream(pem.getBytes(US_ASCII));
-    var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
+    var factory = CertificateFactory.getInstance("X.509");
+    var all = new ArrayList<X509Certificate>();
+    try (var reader = new PemReader(new StringReader(pem))) {
+      for (var part = reader.readPemObject(); part != null; part = reader.readPemObject()) {
+        if (CERTIFICATE_LABELS.contains(part.getType())) {
+          factory
+              .generateCertificates(new ByteArrayInputStream(part.getContent()))
+              .forEach(it -> all.add((X509Certificate) it));
+        }
+      }
+    } catch (IOException | IllegalStateException e) {
+      throw new GeneralSecurityException("a certificate is damaged", e);
+    }
     if (all.isEmpty()) {
       throw new GeneralSecurityException("a file holds no certificate");
     }
-    return all.stream().map(X509Certificate.class::cast).toList();
+    return List.copyOf(all);
   }
 
   /** Reads a key as OpenSSL writes it in any version: PKCS #8, PKCS #1 or SEC 1. */
@@ -62,7 +75,7 @@ public final class Pem {
     var probe =
         Signature.getInstance(
             switch (key.getAlgorithm()) {
-              case "RSA" -> "SHA256withRSA";
+              case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
               case "EC" -> "SHA256withECDSA";
               default -> key.getAlgorithm();
             });
@@ -72,19 +85,8 @@ public final class Pem {
     probe.initVerify(owner.getPublicKey());
     probe.update(owner.getEncoded());
     if (!probe.verify(signature)) {
-      throw new GeneralSecurityException("a key is not its certificate's");
+      throw new GeneralSecurityException("its key is not its certificate's");
     }
     return key;
-  }
-
-  /** The key that goes with a certificate. */
-  static PrivateKey key(String pem, X509Certificate owner) throws GeneralSecurityException {
-    try {
-      var der = Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));
-      return KeyFactory.getInstance(owner.getPublicKey().getAlgorithm())
-          .generatePrivate(new PKCS8EncodedKeySpec(der));
-    } catch (IllegalArgumentException | InvalidKeySpecException e) {
-      throw new GeneralSecurityException("a key is not its certificate's, in PKCS #8", e);
-    }
   }
 }

@@ -50,6 +50,11 @@ public final class TextFiles {
     };
   }
 
+  /** Returns what a file of one value holds, without its comments and empty lines. */
+  public static String uncommented(String text) {
+    return String.join(" ", uncommentedLines(text)).strip();
+  }
+
   /** Returns every line, stripped. A comment begins at a {@code #} that begins a word. */
   public static List<String> uncommentedLines(String text) {
     return text.lines().map(line -> COMMENT.matcher(line).replaceFirst("").strip()).toList();

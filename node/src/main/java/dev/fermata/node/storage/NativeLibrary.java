@@ -30,7 +30,25 @@ final class NativeLibrary {
 
   private NativeLibrary() {}
 
-  static synchronized void load() throws IOException {
+  /**
+   * Loads them through the temporary folder.
+   *
+   * @throws IllegalStateException if that is missing, full, read-only or mounted with noexec
+   */
+  static synchronized void load() {
+    try {
+      copyAndLoad();
+    } catch (IOException | UnsatisfiedLinkError e) {
+      throw new IllegalStateException(
+          ("Cannot load RocksDB's library through the temporary folder %s: %s. That folder must be"
+                  + " writable, have 20 MiB free, and not be mounted with noexec. To choose another,"
+                  + " set FERMATA_JVM_FLAGS=-Djava.io.tmpdir=FOLDER.")
+              .formatted(System.getProperty("java.io.tmpdir"), e),
+          e);
+    }
+  }
+
+  private static void copyAndLoad() throws IOException {
     var folder = Files.createTempDirectory(PREFIX);
     try {
       deleteAbandonedBeside(folder);

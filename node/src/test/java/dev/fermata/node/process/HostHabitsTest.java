@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real node on a host that does what hosts ordinarily do to a server. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -106,6 +108,18 @@ class HostHabitsTest {
             "loopback address 127.0.1.1 on this machine, so no other machine can reach",
             "Cannot reach 127.0.0.9:1, since the connection to 127.0.0.9 fails",
             "Cannot reach no.shop.test:1, since the lookup of no.shop.test fails");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"noexec", "ro", "size=1m"})
+  void itSaysWhatToDoAboutATemporaryFolderThatItCannotUse(String mountOption) throws Exception {
+    var folder = Files.createDirectory(dir.resolve("tmp"));
+    start(
+        Namespaces.after(
+            "mount -t tmpfs -o %s tmpfs '%s'; export JDK_JAVA_OPTIONS='-Djava.io.tmpdir=%2$s'"
+                .formatted(mountOption, folder)));
+
+    assertThat(refusal()).contains("the temporary folder " + folder, "noexec", "FERMATA_JVM_FLAGS");
   }
 
   private List<String> withDebiansHostsFile() throws Exception {
