@@ -1,20 +1,14 @@
-# 1625. Calls were refused where tokens are bound to an address
+# 1625. Once calls were refused where tokens are bound to an address
 
-**Found by** a model that wrote none of the code, on real nodes. It came with the fix of [870](870-lanes-end-each-others-token.md), and is fixed for keyed calls.
+**Found by** a model that wrote none of the code, on real nodes. It came with the fix of [870](870-lanes-end-each-others-token.md).
 
-**How it showed.** A node had learnt to fetch its own token. When that was rejected, its keyed call's retry had a borrowed one again, and was `REFUSED`.
+**How it showed.** A node borrowed another node's OAuth token, and the service answered 401. For a once call that is final, so a healthy purchase failed.
 
-**Cause.** A node borrows again after a 401 to its own token, since that is how a server that allows one token looks. The retry counted any token as new.
+**Cause.** Nodes guessed whether a server allows one token for a client or binds tokens to addresses. They could learn that only from a refused call.
+The first fix made the guess better, and so saved the keyed calls, which can be sent again.
 
-**Fix.** If the service has rejected all tokens that a node has borrowed, a retry gets the node's own. If it gets a borrowed one before any has worked, that 401 does not use it up.
+**Fix.** The line says `tokens=shared` or `tokens=per-node`, and the learning is deleted. [The options](../oauth.md#whether-nodes-share-a-token) are on the page about OAuth.
 
-The first fix had only the second rule. A call that always gets 401 was then sent three times, and `WireMockIT` failed.
+**Test.** `BoundTokensTest`, and `OAuthLineTest.oneOfSeveralNodesMustSayWhetherTokensAreShared`.
 
-**What is left.** A once call that carries such a token is `REFUSED`. Before a 401, a server that binds tokens looks just like one that allows only one. The first refuses a call if nodes share a token, and the second if they do not.
-Sending a once call again after a 401 would cure both, but it is never sent twice.
-
-**Test.** `SingleTokenServerTest.aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected` and `aRetryAtANodeWithNoTokenIsNotUsedUpByABorrowedOne`. `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` is expected to fail.
-
-**Cost.** A keyed call whose retry comes to a node with no token yet may be sent three times.
-
-A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md). Its fix, that the node which fetched the token sends the once calls, has not been tried.
+**Cost.** The operator of a cluster of several nodes must add one word to each `oauth` line.

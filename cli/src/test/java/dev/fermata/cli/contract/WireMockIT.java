@@ -58,7 +58,7 @@ class WireMockIT {
     var credentials =
         Files.writeString(
             dir.resolve("credentials"),
-            "http://%s/bank oauth http://%s/token client_id=shop client_secret=%s scope=pay+read"
+            "http://%s/bank oauth http://%s/token client_id=shop client_secret=%s scope=pay+read tokens=shared"
                 .formatted(base, base, SECRET));
     var data = dir.resolve("cluster");
     fermata(

@@ -5,45 +5,38 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.core.schema.BorrowToken;
-import dev.fermata.core.tuple.Json;
+import dev.fermata.core.schema.TokenLoan;
+import dev.fermata.node.calls.OAuthClient.Sharing;
 import dev.fermata.node.loop.LaneLoop;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's access token for one OAuth client. It is fetched when a call needs it, and renewed once
  * half of its life has passed. It is only ever in memory. All lanes share it, since at some servers
- * a client's new token ends its last. For that reason it is borrowed from the cluster's keeper, if
- * that has the same client.
+ * a client's new token ends its last. If its line says {@code tokens=shared}, it is borrowed from
+ * the cluster's keeper, if that has the same client.
  */
 final class AccessTokens {
   private static final int UNAUTHORIZED = 401;
   private static final int MAX_WAITING = 100_000;
 
-  /** The lifetime to assume when the token response has no {@code expires_in}. */
-  private static final long DEFAULT_LIFE_SECONDS = 300;
-
-  /** A lent token's lifetime. Whole seconds would let it be used after the keeper's renewal. */
-  private static final String LENT_MILLIS = "fermata_lent_millis";
-
-  /** Whether the keeper has had the token for longer than it counts as new. */
-  private static final String LENT_AS_OLD = "fermata_lent_as_old";
-
-  private static final String LENT_SERIAL = "fermata_lent_serial";
-
   private static final int MAX_SPARED = 10_000;
-
-  private static final long MAX_LIFE_SECONDS = 86_400;
 
   /** The backoff after a failed fetch, which keeps many calls from flooding a failing server. */
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 1_000;
+
+  /** That backoff doubles up to this while the server refuses, since it may lock the client out. */
+  private static final long MAX_PAUSE_AFTER_REFUSAL_MILLIS = 30_000;
+
+  /**
+   * A longer {@code Retry-After} is cut to this, so that a wrong one cannot stop calls for good.
+   */
+  private static final long MAX_RETRY_AFTER_MILLIS = 3_600_000;
 
   /** Bounds how often retries can make a node fetch a token. */
   private static final long COUNTS_AS_NEW_MILLIS = 1_000;
@@ -64,10 +57,14 @@ final class AccessTokens {
   private long nextFetchAt = Long.MIN_VALUE;
   private long newUntil = Long.MIN_VALUE;
   private boolean fetching;
+
+  /** The backoff after the last fetch, which is 0 if that succeeded, and when it ends. */
+  private long pauseMillis;
+
+  private long pausedUntil = Long.MIN_VALUE;
   private long waitUntil = Long.MIN_VALUE;
   private String lastError = "";
   private String lastDropped = "";
-  private boolean isBorrowed;
   private long fetchedAt;
 
   /** Orders the nodes' tokens: the wall time of the fetch, but above that of the token before. */
@@ -76,14 +73,8 @@ final class AccessTokens {
   /** The calls whose retry was rejected with a token that was not new, oldest first. */
   private final SequencedSet<String> spared = new LinkedHashSet<>();
 
-  /** The last borrowed token that was old, or that came before any borrowed one had worked. */
-  private String lastDoubtful = "";
-
-  /** A server may bind a token to the address that has asked for it. */
-  private boolean mayBorrow = true;
-
-  private boolean borrowingHasWorked;
-  private boolean borrowingHasFailed;
+  /** The last borrowed token that was not new when it was lent. */
+  private String lastOldLoan = "";
 
   AccessTokens(OAuthClient client, Loop clock) {
     this.client = client;
@@ -116,8 +107,8 @@ final class AccessTokens {
 
   private void fetch(long askedAt, Lender keeper, CallTransport server) {
     Runnable askServer =
-        () -> server.send(client.tokenRequest(), result -> onFetched(askedAt, result, false));
-    if (!mayBorrow) {
+        () -> server.send(client.tokenRequest(), result -> onFetched(askedAt, result));
+    if (client.sharing() != Sharing.SHARED) {
       askServer.run();
       return;
     }
@@ -136,11 +127,7 @@ final class AccessTokens {
             .setOnlyIfHeld(onlyIfHeld)
             .setLaterThan(serial)
             .build(),
-        bytes ->
-            seal.open(bytes)
-                .ifPresentOrElse(
-                    body -> onFetched(askedAt, new CallTransport.Responded(200, body), true),
-                    otherwise));
+        bytes -> seal.open(bytes).ifPresentOrElse(loan -> onBorrowed(askedAt, loan), otherwise));
   }
 
   /** Serves another node, as the keeper or as a holder. */
@@ -159,9 +146,9 @@ final class AccessTokens {
       drop();
     }
     if (request.getOnlyIfHeld()) {
-      boolean isOfUse = !mayBeBound() && serial > request.getLaterThan();
+      boolean isOfUse = serial > request.getLaterThan() && clock.millis() < expiresAt;
       var held = isOfUse && clock.millis() < nextFetchAt ? token : null;
-      then.accept(held == null ? ByteString.EMPTY : seal.seal(responseWith(held)));
+      then.accept(held == null ? ByteString.EMPTY : seal.seal(loanOf(held)));
       return;
     }
     Lender holders =
@@ -172,25 +159,24 @@ final class AccessTokens {
         lane,
         holders,
         server,
-        lent -> then.accept(seal.seal(responseWith(lent))),
+        lent -> then.accept(seal.seal(loanOf(lent))),
         _ -> then.accept(ByteString.EMPTY));
   }
 
-  /** Its lifetime makes the borrower ask again by the time that this node renews the token. */
-  private synchronized ByteString responseWith(String lent) {
+  /**
+   * The borrower asks again by the time that this node renews the token. It stops using the token
+   * soon after, since the renewal may end it.
+   */
+  private synchronized TokenLoan loanOf(String lent) {
     long now = clock.millis();
-    long millis = 2 * (Math.max(nextFetchAt, now) - now);
-    var fields =
-        Map.<String, Json>of(
-            "access_token",
-            new Json.Text(lent),
-            LENT_AS_OLD,
-            now - fetchedAt > COUNTS_AS_NEW_MILLIS ? Json.Literal.TRUE : Json.Literal.FALSE,
-            LENT_SERIAL,
-            new Json.Decimal(BigDecimal.valueOf(serial)),
-            LENT_MILLIS,
-            new Json.Decimal(BigDecimal.valueOf(millis)));
-    return new Json.Fields(new TreeMap<>(fields)).canonical();
+    long renewIn = Math.max(nextFetchAt, now) - now;
+    return TokenLoan.newBuilder()
+        .setToken(lent)
+        .setOld(now - fetchedAt > COUNTS_AS_NEW_MILLIS)
+        .setSerial(serial)
+        .setRenewInMillis(renewIn)
+        .setUsableMillis(Math.min(2 * renewIn, expiresAt - now))
+        .build();
   }
 
   private @Nullable String usableToken() {
@@ -222,7 +208,6 @@ final class AccessTokens {
       Consumer<CallTransport.Result> then) {
     if (!(result instanceof CallTransport.Responded response)
         || response.status() != UNAUTHORIZED) {
-      noteAcceptance(result);
       then.accept(result);
       return;
     }
@@ -230,8 +215,8 @@ final class AccessTokens {
     if (isTrial) {
       spare(post.call());
     }
-    if (isTrial || (post.http().getNeedsNewToken() && isDoubtful(used))) {
-      then.accept(new CallTransport.Broken("it got 401 for an old or a borrowed token", true));
+    if (isTrial || (post.http().getNeedsNewToken() && isOldLoan(used))) {
+      then.accept(new CallTransport.Broken("it got 401 for a token that was not new", true));
       return;
     }
     then.accept(
@@ -241,22 +226,17 @@ final class AccessTokens {
 
   /**
    * For a call whose token was rejected, perhaps on another node. The retries of many calls share
-   * one new token. That is this node's own, if the service has rejected all that it has borrowed.
+   * one new token.
    *
    * @return whether the call first tries the token that is in use, which it does once at each node
    */
   synchronized boolean prepareRetry(String call) {
-    mayBorrow &= !mayBeBound();
     boolean hasHadItsTrial = spared.remove(call);
     boolean isOld = clock.millis() >= newUntil;
-    if (token != null && ((isOld && hasHadItsTrial) || (mayBeBound() && isBorrowed))) {
+    if (token != null && isOld && hasHadItsTrial) {
       drop();
     }
     return token != null && isOld;
-  }
-
-  private boolean mayBeBound() {
-    return borrowingHasFailed && !borrowingHasWorked;
   }
 
   private synchronized void spare(String call) {
@@ -265,47 +245,68 @@ final class AccessTokens {
     }
   }
 
-  private synchronized boolean isDoubtful(String used) {
-    return used.equals(lastDoubtful);
+  private synchronized boolean isOldLoan(String used) {
+    return used.equals(lastOldLoan);
   }
 
   private synchronized void dropIfCurrent(String used) {
     if (used.equals(token)) {
-      mayBorrow = !isBorrowed || borrowingHasWorked;
-      borrowingHasFailed |= isBorrowed;
       drop();
     }
-  }
-
-  private synchronized void noteAcceptance(CallTransport.Result result) {
-    borrowingHasWorked |=
-        isBorrowed
-            && result instanceof CallTransport.Responded response
-            && response.status() / 100 == 2;
   }
 
   private void drop() {
     lastDropped = String.valueOf(token);
     token = null;
-    nextFetchAt = Long.MIN_VALUE;
+    nextFetchAt = pausedUntil;
     newUntil = clock.millis() + COUNTS_AS_NEW_MILLIS;
   }
 
-  private synchronized void onFetched(long askedAt, CallTransport.Result result, boolean borrowed) {
-    fetching = false;
-    var fresh = result instanceof CallTransport.Responded response ? read(askedAt, response) : null;
-    if (result instanceof CallTransport.Broken broken) {
-      lastError = client + ": " + broken.why();
-    }
-    if (fresh == null) {
-      nextFetchAt = clock.millis() + PAUSE_AFTER_FAILURE_MILLIS;
-    } else {
-      isBorrowed = borrowed;
-      if (borrowed && !borrowingHasWorked) {
-        lastDoubtful = fresh;
+  private synchronized void onFetched(long askedAt, CallTransport.Result result) {
+    switch (TokenResponse.of(client, result, clock.wallMillis())) {
+      case TokenResponse.Issued(var fresh, var lifeMillis) -> {
+        serial = Math.max(serial + 1, clock.wallMillis());
+        adopt(fresh, askedAt + lifeMillis / 2, askedAt + lifeMillis * 9 / 10, false);
+      }
+      case TokenResponse.Failed failure -> {
+        fetching = false;
+        lastError = failure.why();
+        pauseMillis =
+            failure.isRefusal()
+                ? Math.clamp(
+                    2 * pauseMillis, PAUSE_AFTER_FAILURE_MILLIS, MAX_PAUSE_AFTER_REFUSAL_MILLIS)
+                : PAUSE_AFTER_FAILURE_MILLIS;
+        long asked = Math.min(failure.retryAfterMillis(), MAX_RETRY_AFTER_MILLIS);
+        pausedUntil = clock.millis() + Math.max(pauseMillis, asked);
+        nextFetchAt = pausedUntil;
+        serveWaiters(usableToken());
       }
     }
-    serveWaiters(fresh != null ? fresh : usableToken());
+  }
+
+  private synchronized void onBorrowed(long askedAt, TokenLoan loan) {
+    serial = loan.getSerial();
+    long usableUntil = askedAt + loan.getUsableMillis();
+    adopt(
+        loan.getToken(),
+        Math.min(askedAt + loan.getRenewInMillis(), usableUntil),
+        usableUntil,
+        loan.getOld());
+  }
+
+  private void adopt(String fresh, long renewAt, long usableUntil, boolean isOldLoan) {
+    fetching = false;
+    pauseMillis = 0;
+    token = fresh;
+    fetchedAt = clock.millis();
+    if (isOldLoan) {
+      lastOldLoan = fresh;
+    } else if (fresh.equals(lastOldLoan)) {
+      lastOldLoan = ""; // The server has given the same token again.
+    }
+    nextFetchAt = renewAt;
+    expiresAt = usableUntil;
+    serveWaiters(fresh);
   }
 
   private void serveWaiters(@Nullable String given) {
@@ -315,54 +316,5 @@ final class AccessTokens {
           given == null ? () -> waiter.failed.accept(error) : () -> waiter.granted.accept(given));
     }
     waiting = new ArrayList<>();
-  }
-
-  private @Nullable String read(long askedAt, CallTransport.Responded response) {
-    var json = parse(response);
-    if (response.status() / 100 != 2
-        || !(json.at(List.of("access_token")) instanceof Json.Text(var text))
-        || !text.matches("[!-~]{1,16384}")) {
-      // Only the standard's error code is repeated, since the rest of the body may be anything.
-      var code =
-          json.at(List.of("error")) instanceof Json.Text(var it) && it.matches("[a-z_]{1,40}")
-              ? it
-              : "no token";
-      lastError = "%s answered %d (%s)".formatted(client, response.status(), code);
-      return null;
-    }
-    long lifeMillis =
-        json.at(List.of(LENT_MILLIS)) instanceof Json.Decimal(var millis)
-            ? Math.clamp(millis.longValue(), 0, 1_000 * MAX_LIFE_SECONDS)
-            : 1_000 * Math.clamp(lifeSeconds(json), 1, MAX_LIFE_SECONDS);
-    token = text;
-    fetchedAt = clock.millis();
-    serial =
-        json.at(List.of(LENT_SERIAL)) instanceof Json.Decimal(var lent)
-            ? lent.longValue()
-            : Math.max(serial + 1, clock.wallMillis());
-    if (json.at(List.of(LENT_AS_OLD)) == Json.Literal.TRUE) {
-      lastDoubtful = text;
-    } else if (text.equals(lastDoubtful)) {
-      lastDoubtful = ""; // The server has given the same token again.
-    }
-    nextFetchAt = askedAt + lifeMillis / 2;
-    expiresAt = askedAt + lifeMillis * 9 / 10;
-    return text;
-  }
-
-  private static long lifeSeconds(Json response) {
-    return switch (response.at(List.of("expires_in"))) {
-      case Json.Decimal(var seconds) -> seconds.longValue();
-      case Json.Text(var seconds) when seconds.matches("[0-9]{1,9}") -> Long.parseLong(seconds);
-      case null, default -> DEFAULT_LIFE_SECONDS;
-    };
-  }
-
-  private static Json parse(CallTransport.Responded response) {
-    try {
-      return Json.parse(response.body());
-    } catch (Json.Malformed _) {
-      return Json.Literal.NULL;
-    }
   }
 }

@@ -32,8 +32,9 @@ final class CredentialsFile {
       Pattern.compile("for\\s+(\\S+)\\s+(?!namespaces(?:\\s|$))(\\S.*)");
   private static final Pattern OAUTH = Pattern.compile("oauth\\s+(\\S+)\\s+(.+)");
   private static final Pattern SIGN =
-      Pattern.compile("sign\\s+(\\S+)\\s+(secret|secret64|key)=(\\S+)\\s+(.+)");
-  private static final Pattern TLS_FILE = Pattern.compile("(authority|certificate|key)=(\\S+)");
+      Pattern.compile("sign\\s+(\\S+)\\s+(secret|secret64|key)=(" + Words.VALUE + ")\\s+(.+)");
+  private static final Pattern TLS_FILE =
+      Pattern.compile("(authority|certificate|key)=(" + Words.VALUE + ")");
   private static final Pattern TLS = Pattern.compile("tls(\\s+" + TLS_FILE + ")+");
   private static final Pattern OURS =
       Pattern.compile(
@@ -41,10 +42,15 @@ final class CredentialsFile {
           Pattern.CASE_INSENSITIVE);
 
   private final Path file;
+  private final boolean hasPeers;
   private final Map<Path, String> seen = new HashMap<>();
 
-  CredentialsFile(Path file) {
+  /**
+   * @param hasPeers whether the node is known to be one of several
+   */
+  CredentialsFile(Path file, boolean hasPeers) {
     this.file = file;
+    this.hasPeers = hasPeers;
   }
 
   /** What each file held when {@link #parse} read it, also if that then failed. */
@@ -186,17 +192,17 @@ final class CredentialsFile {
     }
   }
 
-  private static OAuthClient client(String text) {
+  private OAuthClient client(String text) {
     var parts = OAUTH.matcher(text);
-    var malformed = notOfTheForm("oauth TOKEN_URL client_id=ID client_secret=SECRET");
     if (!parts.matches()) {
-      throw malformed;
+      throw notOfTheForm(
+          "oauth TOKEN_URL client_id=ID client_secret=SECRET tokens=shared|per-node");
     }
-    try {
-      return OAuthClient.parse(parts.group(1), parts.group(2));
-    } catch (IllegalArgumentException _) {
-      throw malformed;
+    var client = OAuthClient.parse(parts.group(1), parts.group(2));
+    if (hasPeers && client.sharing() == OAuthClient.Sharing.UNSAID) {
+      throw new IllegalArgumentException(OAuthClient.SAY_SHARING);
     }
+    return client;
   }
 
   private Signer signer(String text) throws IOException, GeneralSecurityException {
@@ -205,11 +211,12 @@ final class CredentialsFile {
       throw notOfTheForm("sign ALGORITHM secret=TEXT|secret64=BASE64|key=FILE TEMPLATE");
     }
     var algorithm = Signer.Algorithm.named(parts.group(1));
+    var value = new Words.Word(parts.group(2), parts.group(3)).value();
     var key =
         switch (parts.group(2)) {
-          case "secret" -> algorithm.keyOf(parts.group(3).getBytes(UTF_8));
-          case "secret64" -> algorithm.keyOf(decode(parts.group(3)));
-          default -> Pem.anyKey(read(file.resolveSibling(parts.group(3))));
+          case "secret" -> algorithm.keyOf(value.getBytes(UTF_8));
+          case "secret64" -> algorithm.keyOf(decode(value));
+          default -> Pem.anyKey(read(file.resolveSibling(value)));
         };
     return new Signer(algorithm, key, parts.group(4).replace("\\n", "\n"));
   }
@@ -228,8 +235,10 @@ final class CredentialsFile {
       throw malformed;
     }
     var pems = new HashMap<String, String>();
-    for (var part : TLS_FILE.matcher(text).results().toList()) {
-      pems.put(part.group(1), read(file.resolveSibling(part.group(2))));
+    for (var word : Words.of(text.substring("tls".length()).strip())) {
+      if (pems.put(word.name(), read(file.resolveSibling(word.value()))) != null) {
+        throw new IllegalArgumentException("has '" + word.name() + "' twice.");
+      }
     }
     if (pems.containsKey("certificate") != pems.containsKey("key")) {
       throw malformed;

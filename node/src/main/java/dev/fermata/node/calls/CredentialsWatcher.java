@@ -15,13 +15,18 @@ public final class CredentialsWatcher implements Supplier<ServiceCredentials> {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialsWatcher.class);
 
   private final Path file;
+  private final boolean hasPeers;
   private CredentialsFile reading;
   private Map<Path, String> lastSeen = Map.of();
   private volatile ServiceCredentials credentials;
 
-  public CredentialsWatcher(Path file) throws IOException {
+  /**
+   * @param hasPeers whether the node is known to be one of several
+   */
+  public CredentialsWatcher(Path file, boolean hasPeers) throws IOException {
     this.file = file;
-    this.reading = new CredentialsFile(file);
+    this.hasPeers = hasPeers;
+    this.reading = new CredentialsFile(file, hasPeers);
     this.credentials = reading.parse();
   }
 
@@ -33,7 +38,7 @@ public final class CredentialsWatcher implements Supplier<ServiceCredentials> {
   public void poll() {
     var seen = reading.lookAgain();
     if (seen.equals(lastSeen) && !seen.equals(reading.seen())) {
-      reading = new CredentialsFile(file);
+      reading = new CredentialsFile(file, hasPeers);
       try {
         credentials = reading.parse();
         LOG.info("Read {} again", file);

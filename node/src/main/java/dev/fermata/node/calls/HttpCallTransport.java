@@ -9,11 +9,13 @@ import dev.fermata.core.schema.BorrowToken;
 import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
+import dev.fermata.node.calls.OAuthClient.Sharing;
 import dev.fermata.node.loop.LaneLoop;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -58,6 +60,7 @@ public final class HttpCallTransport implements CallTransport {
   private final Logins logins;
   private final MemoryBudget memory;
   private Lender keeper = Lender.NONE;
+  private BooleanSupplier hasPeers = () -> false;
 
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
@@ -121,6 +124,11 @@ public final class HttpCallTransport implements CallTransport {
     keeper = cluster.apply(this::lend);
   }
 
+  /** Tells it how to find out whether its cluster has other nodes. */
+  public void watchPeers(BooleanSupplier hasPeers) {
+    this.hasPeers = hasPeers;
+  }
+
   private void lend(BorrowToken request, Consumer<ByteString> then) {
     Login login;
     try {
@@ -130,7 +138,7 @@ public final class HttpCallTransport implements CallTransport {
     } catch (IllegalArgumentException badUrl) {
       login = null;
     }
-    if (login == null || login.hasCertificate()) {
+    if (login == null || login.client().sharing() != Sharing.SHARED) {
       then.accept(ByteString.EMPTY);
     } else {
       logins
@@ -138,17 +146,15 @@ public final class HttpCallTransport implements CallTransport {
           .lend(
               request,
               loop,
-              keeperFor(request.getService(), request.getBaseUrl(), login),
+              keeperFor(request.getService(), request.getBaseUrl()),
               serverOf(login),
               then);
     }
   }
 
-  private Lender keeperFor(String service, String baseUrl, Login login) {
-    return login.hasCertificate()
-        ? Lender.NONE
-        : (request, then) ->
-            keeper.lend(request.toBuilder().setService(service).setBaseUrl(baseUrl).build(), then);
+  private Lender keeperFor(String service, String baseUrl) {
+    return (request, then) ->
+        keeper.lend(request.toBuilder().setService(service).setBaseUrl(baseUrl).build(), then);
   }
 
   private CallTransport serverOf(Login login) {
@@ -181,11 +187,17 @@ public final class HttpCallTransport implements CallTransport {
           .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
+    if (login.client().sharing() == Sharing.UNSAID && hasPeers.getAsBoolean()) {
+      // The node's seeds named no other node, so its start could not refuse this line.
+      var why = "no access token: the line for " + login.client() + " " + OAuthClient.SAY_SHARING;
+      loop.soon(() -> then.accept(new Broken(why, true)));
+      return;
+    }
     var source = logins.of(login, loop);
     boolean isTrial = post.http().getNeedsNewToken() && source.prepareRetry(post.call());
     source.authorize(
         loop,
-        keeperFor(post.service(), post.baseUrl(), login),
+        keeperFor(post.service(), post.baseUrl()),
         serverOf(login),
         token -> {
           // The pool may have been closed as idle while the token was being fetched.

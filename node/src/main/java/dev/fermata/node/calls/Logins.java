@@ -7,12 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The access tokens of one node. Any lane may use them. */
 final class Logins {
   /** An OAuth client, and the way to its server with the certificate of the calls' namespace. */
-  record Login(OAuthClient client, Endpoint server) {
-    /** Its tokens may then be bound to that (RFC 8705), and so are not shared between nodes. */
-    boolean hasCertificate() {
-      return server.tls() != null && server.tls().hasCertificate();
-    }
-  }
+  record Login(OAuthClient client, Endpoint server) {}
 
   private final Map<Login, AccessTokens> tokens = new ConcurrentHashMap<>();
 

@@ -60,9 +60,12 @@ public final class ServiceCredentials {
     this.entries = entries;
   }
 
-  /** Reads the file once. {@link CredentialsWatcher} follows its changes. */
+  /**
+   * Reads the file once, as a node without peers does. {@link CredentialsWatcher} follows its
+   * changes.
+   */
   public static ServiceCredentials read(Path file) throws IOException {
-    return new CredentialsFile(file).parse();
+    return new CredentialsFile(file, false).parse();
   }
 
   /**

@@ -16,7 +16,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Whom a node trusts to be a service, and as whom it comes, for each version of HTTP. */
-record ServiceTls(SslContext serial, SslContext multiplexed, boolean hasCertificate)
+record ServiceTls(SslContext serial, SslContext multiplexed)
     implements ServiceCredentials.Credential {
 
   /**
@@ -38,8 +38,7 @@ record ServiceTls(SslContext serial, SslContext multiplexed, boolean hasCertific
       var chain = Pem.certificates(certificate);
       builder.keyManager(Pem.anyKey(key, chain.getFirst()), chain);
     }
-    return new ServiceTls(
-        offering(builder, HTTP_1_1), offering(builder, HTTP_2, HTTP_1_1), certificate != null);
+    return new ServiceTls(offering(builder, HTTP_1_1), offering(builder, HTTP_2, HTTP_1_1));
   }
 
   /** For a service that has no such credential. Loading the JDK's trust store is slow. */

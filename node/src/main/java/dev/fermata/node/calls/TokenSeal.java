@@ -1,6 +1,8 @@
 package dev.fermata.node.calls;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fermata.core.schema.TokenLoan;
 import dev.fermata.core.tuple.Digests;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -24,24 +26,26 @@ record TokenSeal(OAuthClient client) {
     return digest("token " + token);
   }
 
-  ByteString seal(ByteString plain) {
+  ByteString seal(TokenLoan loan) {
     var nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     try {
-      return ByteString.copyFrom(nonce).concat(run(Cipher.ENCRYPT_MODE, nonce, plain));
+      return ByteString.copyFrom(nonce)
+          .concat(run(Cipher.ENCRYPT_MODE, nonce, loan.toByteString()));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has AES-GCM", e);
     }
   }
 
-  Optional<ByteString> open(ByteString sealed) {
+  Optional<TokenLoan> open(ByteString sealed) {
     if (sealed.size() < NONCE_BYTES + TAG_BITS / Byte.SIZE) {
       return Optional.empty();
     }
     try {
       var nonce = sealed.substring(0, NONCE_BYTES).toByteArray();
-      return Optional.of(run(Cipher.DECRYPT_MODE, nonce, sealed.substring(NONCE_BYTES)));
-    } catch (GeneralSecurityException _) {
+      return Optional.of(
+          TokenLoan.parseFrom(run(Cipher.DECRYPT_MODE, nonce, sealed.substring(NONCE_BYTES))));
+    } catch (GeneralSecurityException | InvalidProtocolBufferException _) {
       return Optional.empty();
     }
   }

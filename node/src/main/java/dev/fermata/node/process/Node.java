@@ -48,6 +48,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -104,7 +105,8 @@ final class Node {
     NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     accessMode = options.securityOptions.accessMode(own, options.host);
-    serviceCredentials = options.securityOptions.serviceCredentials(Node::watchFiles);
+    boolean hasPeers = !Set.of(settings.self().getPeer()).containsAll(settings.seeds());
+    serviceCredentials = options.securityOptions.serviceCredentials(hasPeers, Node::watchFiles);
     var batchWindow = new BatchWindow((double) options.cores() / options.lanes().count());
     // These three steps are independent and take some 100 ms each, so they run in parallel.
     var opening =
@@ -225,6 +227,7 @@ final class Node {
             lane.announceSuspects(containment.suspects());
           }
           http.shareTokens(lane.router().tokenKeeper()::connect);
+          http.watchPeers(() -> lane.router().view().getNodesCount() > 1);
           network.deliverTo(lane);
           started.complete(lane);
         });

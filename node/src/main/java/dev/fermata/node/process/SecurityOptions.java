@@ -86,12 +86,12 @@ final class SecurityOptions {
   }
 
   /** Gives {@code everySecond} the task that follows the file's changes. */
-  Supplier<ServiceCredentials> serviceCredentials(Consumer<Runnable> everySecond)
+  Supplier<ServiceCredentials> serviceCredentials(boolean hasPeers, Consumer<Runnable> everySecond)
       throws IOException {
     if (serviceHeaders == null) {
       return () -> ServiceCredentials.NONE;
     }
-    var watcher = new CredentialsWatcher(serviceHeaders);
+    var watcher = new CredentialsWatcher(serviceHeaders, hasPeers);
     everySecond.accept(watcher::poll);
     return watcher;
   }

@@ -50,7 +50,7 @@ class RealServersTest {
 
   private final Path file = folder.resolve("credentials");
   private final CredentialsWatcher credentials =
-      new CredentialsWatcher(Files.writeString(file, ""));
+      new CredentialsWatcher(Files.writeString(file, ""), false);
 
   RealServersTest() throws IOException {}
 

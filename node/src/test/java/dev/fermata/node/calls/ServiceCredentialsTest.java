@@ -190,7 +190,7 @@ class ServiceCredentialsTest {
     var first =
         read(
             "http://bank.example sign ed25519 key=key.pem {body}\nhttp://bank.example S: {signature.hex}");
-    var watcher = new CredentialsWatcher(folder.resolve("headers"));
+    var watcher = new CredentialsWatcher(folder.resolve("headers"), false);
 
     Files.delete(folder.resolve("key.pem"));
     watcher.poll();
@@ -200,6 +200,15 @@ class ServiceCredentialsTest {
     assertThat(signed(watcher.get(), BANK)).isEqualTo(signed(first, BANK));
     watcher.poll();
     assertThat(signed(watcher.get(), BANK)).isNotEqualTo(signed(first, BANK));
+  }
+
+  @Test
+  void quotesAroundASigningSecretAreNoPartOfIt() throws IOException {
+    var lines =
+        "http://bank.example sign hmac-sha256 secret=%s {body}\nhttp://bank.example S: {signature.hex}";
+
+    assertThat(signed(read(lines.formatted("\"s3cr3t\"")), BANK))
+        .isEqualTo(signed(read(lines.formatted("s3cr3t")), BANK));
   }
 
   private ServiceCredentials read(String text) throws IOException {

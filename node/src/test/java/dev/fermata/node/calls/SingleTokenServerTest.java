@@ -32,9 +32,8 @@ class SingleTokenServerTest {
   @AutoClose private final Vertx vertx = Vertx.vertx();
   private final AtomicInteger issued = new AtomicInteger();
 
-  private final AtomicInteger loans = new AtomicInteger();
   @TempDir private Path folder;
-  private volatile boolean isBoundElsewhere;
+  private volatile boolean rejectsAll;
   private String url = "";
   private ServiceCredentials credentials = ServiceCredentials.NONE;
 
@@ -99,37 +98,6 @@ class SingleTokenServerTest {
     assertThat(issued).hasValue(1);
   }
 
-  /**
-   * To the borrower, a token that is bound to the keeper's address looks like one that has ended.
-   */
-  @Test
-  void aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected() {
-    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
-    var other = borrowerFrom(keeper, credentials);
-    isBoundElsewhere = true;
-    assertThat(statusAt(other)).isEqualTo(401);
-    isBoundElsewhere = false;
-    assertThat(statusAt(other)).isEqualTo(200);
-    issued.incrementAndGet();
-    assertThat(Stream.of(other, keeper).map(this::statusAt)).containsOnly(401);
-
-    loans.set(0);
-    assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
-    assertThat(loans).hasValue(0);
-  }
-
-  @Test
-  void aRetryAtANodeWithNoTokenIsNotUsedUpByABorrowedOne() {
-    var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
-    var other = borrowerFrom(keeper, credentials);
-    isBoundElsewhere = true;
-    assertThat(retryAt(other)).matches(it -> it instanceof Broken broken && broken.unsent());
-    isBoundElsewhere = false;
-
-    assertThat(((Responded) retryAt(other)).status()).isEqualTo(200);
-    assertThat(loans).hasValue(1);
-  }
-
   @Test
   void aLateRetryDoesNotEndAGoodToken() throws InterruptedException {
     var keeper = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
@@ -151,7 +119,7 @@ class SingleTokenServerTest {
     assertThat(retryAt(node)).matches(it -> it instanceof Broken broken && broken.unsent());
     assertThat(statusAt(node)).isEqualTo(200);
     Thread.sleep(1_100);
-    isBoundElsewhere = true;
+    rejectsAll = true;
     int before = issued.get();
 
     assertThat(((Responded) retryAt(node)).status()).isEqualTo(401);
@@ -228,7 +196,6 @@ class SingleTokenServerTest {
                           request,
                           bytes -> {
                             assertThat(bytes.toStringUtf8()).doesNotContain("access_token");
-                            loans.incrementAndGet();
                             then.accept(bytes);
                           }));
           return Lender.NONE;
@@ -249,7 +216,9 @@ class SingleTokenServerTest {
   }
 
   private ServiceCredentials credentialsOf(String client) throws IOException {
-    var line = "%1$s oauth %1$s/token?p=shop client_id=%2$s client_secret=b".formatted(url, client);
+    var line =
+        "%1$s oauth %1$s/token?p=shop client_id=%2$s client_secret=b tokens=shared"
+            .formatted(url, client);
     return ServiceCredentials.read(Files.writeString(folder.resolve(client), line));
   }
 
@@ -258,7 +227,7 @@ class SingleTokenServerTest {
       request.response().end("{\"access_token\": \"t" + issued.incrementAndGet() + "\"}");
     } else {
       boolean valid = ("Bearer t" + issued).equals(request.getHeader("authorization"));
-      request.response().setStatusCode(valid && !isBoundElsewhere ? 200 : 401).end();
+      request.response().setStatusCode(valid && !rejectsAll ? 200 : 401).end();
     }
   }
 

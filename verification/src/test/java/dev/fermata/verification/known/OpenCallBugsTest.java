@@ -4,28 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
-import com.sun.net.httpserver.HttpServer;
 import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.core.port.CallTransport.Post;
-import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
-import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.loop.Threads;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OpenCallBugsTest {
@@ -40,70 +34,6 @@ class OpenCallBugsTest {
   @Test
   void itEndsJustLikeOneThatTheServiceHasRead() throws Exception {
     assertThat(onceCallUntilAReset(false)).isEqualTo(onceCallUntilAReset(true));
-  }
-
-  /** The bank takes a token only from the node that has fetched it. */
-  @Test
-  @KnownBug(number = 1625, failsWith = "the borrower's first call")
-  void aOnceCallDoesNotPayForLearningThatTokensAreBound(@TempDir Path folder) throws Exception {
-    var isLending = new AtomicBoolean();
-    var bank = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    bank.createContext(
-        "/",
-        exchange -> {
-          var token = isLending.get() ? "keepers" : "own";
-          var body = ByteString.copyFromUtf8("{\"access_token\": \"" + token + "\"}");
-          boolean isForeign =
-              "Bearer keepers".equals(exchange.getRequestHeaders().getFirst("Authorization"));
-          exchange.sendResponseHeaders(isForeign ? 401 : 200, body.size());
-          body.writeTo(exchange.getResponseBody());
-          exchange.close();
-        });
-    bank.start();
-    try (var threads = new Threads(1, Throwable::printStackTrace)) {
-      var url = "http://127.0.0.1:" + bank.getAddress().getPort();
-      var line = "%1$s oauth %1$s/token client_id=a client_secret=b".formatted(url);
-      var credentials = ServiceCredentials.read(Files.writeString(folder.resolve("headers"), line));
-      var loop = threads.loops().getFirst();
-      var borrower = new HttpCallTransport(loop, credentials, 8);
-      new HttpCallTransport(loop, credentials, 8)
-          .shareTokens(
-              keeper -> {
-                borrower.shareTokens(
-                    _ ->
-                        (request, then) -> {
-                          isLending.set(true);
-                          keeper.lend(request, then.andThen(_ -> isLending.set(false)));
-                        });
-                return Lender.NONE;
-              });
-      var post =
-          new Post(
-              "bank",
-              url,
-              "pay",
-              "w",
-              "k",
-              "t",
-              "",
-              ByteString.EMPTY,
-              0,
-              HttpOptions.getDefaultInstance(),
-              false,
-              true);
-      CompletableFuture<Result> result;
-      do {
-        var next = new CompletableFuture<Result>();
-        loop.execute(() -> borrower.send(post, next::complete));
-        result = next;
-      } while (result.join() instanceof Broken broken && broken.unsent());
-
-      assertThat(((Responded) result.join()).status())
-          .as("the borrower's first call")
-          .isEqualTo(200);
-    } finally {
-      bank.stop(0);
-    }
   }
 
   private static Broken onceCallUntilAReset(boolean isRead) throws Exception {
