@@ -3,6 +3,7 @@ package dev.fermata.core.port;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.core.schema.Repeat;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -184,6 +185,9 @@ public interface CallTransport {
     /** See {@link CallTransport#repeat}. */
     public static final Broken STALE = new Broken("it waited too long to be sent", true);
 
+    /** The service answered no ping on the request's connection. */
+    public static final Broken SILENT = new Broken("the connection has fallen silent");
+
     public Broken(String why) {
       this(why, false);
     }
@@ -196,8 +200,10 @@ public interface CallTransport {
    * Sends a request that may have arrived before, and so may be answered at any moment. If it has
    * to wait long for a connection, it ends as {@link Broken#STALE}, since the decision to repeat it
    * is then out of date.
+   *
+   * @param why is told to the service, unless it counts no attempts
    */
-  default void repeat(Post post, Consumer<Result> then) {
+  default void repeat(Post post, Repeat why, Consumer<Result> then) {
     send(post, then);
   }
 }

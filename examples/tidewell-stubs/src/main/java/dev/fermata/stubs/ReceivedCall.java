@@ -3,6 +3,7 @@ package dev.fermata.stubs;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that reached a service, and what the service made of it. Times are on {@link Clock}.
@@ -11,7 +12,7 @@ import java.util.SplittableRandom;
  * @param respondedAt when the response is sent, which for a deferred answer is just the 202
  * @param ref unique to this visit, even among repeats; for a report, the digest that was reported
  * @param value the amount of a quote; 1 for yes and 0 for no
- * @param unreadMicros for how long before {@code arrivedAt} it may have been in the stub's socket
+ * @param repeat null unless the request says that it is one
  */
 public record ReceivedCall(
     Service service,
@@ -25,7 +26,7 @@ public record ReceivedCall(
     Disposition disposition,
     String ref,
     long value,
-    long unreadMicros) {
+    @Nullable Repeat repeat) {
 
   private static final String LETTERS =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789 .";

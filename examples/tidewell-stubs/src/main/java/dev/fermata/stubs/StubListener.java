@@ -6,6 +6,9 @@ public interface StubListener {
 
   default void visited(ReceivedCall call) {}
 
+  /** The response to a request has left well after its {@code respondedAt}, on a busy machine. */
+  default void respondedLate(ReceivedCall call, long leftAt) {}
+
   /** A deferred answer was posted until the cluster recorded it, or refused it for good. */
   default void replied(ReceivedCall call, long sentAt, long endedAt, boolean recorded) {}
 }

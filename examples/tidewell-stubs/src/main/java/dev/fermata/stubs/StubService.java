@@ -23,11 +23,14 @@ final class StubService {
   private static final AsciiString WORKFLOW = AsciiString.cached("fermata-workflow");
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
+  private static final AsciiString REPEAT = AsciiString.cached("fermata-repeat");
+
+  /** A response that leaves no later than this after its time is not reported. */
+  private static final long PUNCTUAL_MICROS = 100_000;
 
   private final Service service;
   private final HttpBehaviour httpBehaviour;
   private final Callbacks callbacks;
-  private final LoopWatch loopWatch;
   private final RequestCounts requestCounts;
   private final StubListener stubListener;
 
@@ -40,13 +43,11 @@ final class StubService {
       Service service,
       HttpBehaviour httpBehaviour,
       Callbacks callbacks,
-      LoopWatch loopWatch,
       RequestCounts requestCounts,
       StubListener stubListener) {
     this.service = service;
     this.httpBehaviour = httpBehaviour;
     this.callbacks = callbacks;
-    this.loopWatch = loopWatch;
     this.requestCounts = requestCounts;
     this.stubListener = stubListener;
   }
@@ -57,22 +58,27 @@ final class StubService {
 
   void serve(Request request, byte[] body, EventLoop loop) throws IOException {
     var now = behaviour;
-    var call = decide(request, body, now, loop);
+    var call = decide(request, body, now);
     requestCounts.count(call);
     stubListener.visited(call);
     if (call.disposition() == Disposition.DEFERRED) {
       defer(call, now);
     }
     if (call.respondedAt() == call.arrivedAt()) {
-      respond(request, call, now);
+      respond(request, call, now, loop);
     } else {
-      var _ = loop.schedule(() -> respond(request, call, now), now.latencyMillis(), MILLISECONDS);
+      var _ =
+          loop.schedule(() -> respond(request, call, now, loop), now.latencyMillis(), MILLISECONDS);
     }
   }
 
-  private ReceivedCall decide(Request request, byte[] body, Behaviour now, EventLoop loop)
-      throws IOException {
+  private ReceivedCall decide(Request request, byte[] body, Behaviour now) throws IOException {
     long arrivedAt = Clock.LOCAL.now();
+    var repeatHeader = request.header(REPEAT);
+    var repeat =
+        repeatHeader == null
+            ? null
+            : Repeat.parse(repeatHeader, arrivedAt, System.currentTimeMillis());
     var asked = JSON.readTree(body);
     var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
     var disposition = disposition(subject, now);
@@ -91,7 +97,7 @@ final class StubService {
             ? asked.path("digest").asText()
             : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
         disposition == Disposition.THROTTLED ? 1_000L * HttpBehaviour.RETRY_AFTER_SECONDS : value,
-        loopWatch.behindMicros(loop, arrivedAt));
+        repeat);
   }
 
   private Disposition disposition(String subject, Behaviour now) {
@@ -125,7 +131,7 @@ final class StubService {
     }
   }
 
-  private void respond(Request request, ReceivedCall call, Behaviour now) {
+  private void respond(Request request, ReceivedCall call, Behaviour now, EventLoop loop) {
     switch (call.disposition()) {
       case ANSWERED ->
           RequestAggregator.respond(
@@ -139,6 +145,15 @@ final class StubService {
       }
       case DROPPED -> request.hangUp();
       case IGNORED -> {}
+    }
+    // This follows the task with which the server writes the response to its socket.
+    loop.execute(() -> noteIfLate(call));
+  }
+
+  private void noteIfLate(ReceivedCall call) {
+    long now = Clock.LOCAL.now();
+    if (now > call.respondedAt() + PUNCTUAL_MICROS) {
+      stubListener.respondedLate(call, now);
     }
   }
 

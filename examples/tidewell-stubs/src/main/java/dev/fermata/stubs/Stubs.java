@@ -43,7 +43,6 @@ public final class Stubs implements AutoCloseable {
 
   private final VertxInternal vertx;
   private final Callbacks callbacks;
-  private final LoopWatch loopWatch;
   private final StubListener stubListener;
   private final RequestCounts requestCounts = new RequestCounts();
   private final Map<String, StubService> stubServices = new HashMap<>();
@@ -64,14 +63,12 @@ public final class Stubs implements AutoCloseable {
     this.vertx =
         (VertxInternal)
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-    this.loopWatch = new LoopWatch(vertx.nettyEventLoopGroup());
     this.callbacks =
         new Callbacks(new AnyNode(vertx, loops, nodes, apiPaths, access), stubListener);
     for (var service : Service.values()) {
       stubServices.put(
           path(service),
-          new StubService(
-              service, HttpBehaviour.STANDARD, callbacks, loopWatch, requestCounts, stubListener));
+          new StubService(service, HttpBehaviour.STANDARD, callbacks, requestCounts, stubListener));
     }
   }
 
@@ -154,8 +151,7 @@ public final class Stubs implements AutoCloseable {
       Behaviour behaviour, HttpBehaviour httpBehaviour, Supplier<SslHandler> tls, int connections)
       throws IOException {
     var stubService =
-        new StubService(
-            Service.SUPPLIER, httpBehaviour, callbacks, loopWatch, requestCounts, stubListener);
+        new StubService(Service.SUPPLIER, httpBehaviour, callbacks, requestCounts, stubListener);
     stubService.behave(behaviour);
     var servers = new ArrayList<Server>();
     while (servers.size() < loops) {

@@ -3,6 +3,7 @@ package dev.fermata.stubs;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.Behaviour.Delivery;
@@ -15,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +31,9 @@ class StubsTest implements StubListener {
       """
       {"order": "po-1", "supplier": "s1", "lines": [{"item": "i", "quantity": 2, "price": 500}]}""";
 
+  private static final long STALL_MICROS = 300_000;
+
+  private final BlockingQueue<Long> lateByMicros = new LinkedBlockingQueue<>();
   private final Vertx vertx = Vertx.vertx();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -115,9 +120,41 @@ class StubsTest implements StubListener {
     assertThat(call("/credit/check", "po-1", "not json").statusCode()).isEqualTo(400);
   }
 
+  @Test
+  void aRepeatIsDatedByWhenItWasWritten() throws Exception {
+    long before = Clock.LOCAL.now();
+    long now = System.currentTimeMillis();
+    var header =
+        "attempt=2, reason=silence, failed=%d, sent=%d, waited=9"
+            .formatted(now - 9_000, now - 5_000);
+    send(request("/credit/check", "po-1", "{}").header("Fermata-Repeat", header));
+
+    var repeat = Objects.requireNonNull(calls.take().repeat());
+    assertThat(repeat.waitedMicros()).isEqualTo(9_000);
+    assertThat(repeat.reason()).isEqualTo("silence");
+    assertThat(repeat.sentAt() - repeat.failedAt()).isEqualTo(4_000_000);
+    assertThat(repeat.sentAt() + 5_000_000)
+        .isCloseTo(before, within(Clock.LOCAL.now() - before + 2_000));
+  }
+
+  @Test
+  void aResponseThatItsLoopHoldsUpIsReportedAsLate() throws Exception {
+    call("/credit/check", "slow", "{}");
+
+    assertThat(lateByMicros.take()).isGreaterThanOrEqualTo(STALL_MICROS);
+  }
+
   @Override
   public void visited(ReceivedCall call) {
     calls.add(call);
+    if (call.workflow().equals("slow")) {
+      Clock.LOCAL.sleepUntil(call.arrivedAt() + STALL_MICROS);
+    }
+  }
+
+  @Override
+  public void respondedLate(ReceivedCall call, long leftAt) {
+    lateByMicros.add(leftAt - call.respondedAt());
   }
 
   @Override
@@ -126,11 +163,14 @@ class StubsTest implements StubListener {
   }
 
   private HttpResponse<String> call(String path, String workflow, String body) throws Exception {
-    return send(
-        HttpRequest.newBuilder(stubs.url().resolve(path))
-            .headers("Idempotency-Key", "key", "Fermata-Reply-Token", "token")
-            .header("Fermata-Workflow", workflow)
-            .POST(ofString(body)));
+    return send(request(path, workflow, body));
+  }
+
+  private HttpRequest.Builder request(String path, String workflow, String body) {
+    return HttpRequest.newBuilder(stubs.url().resolve(path))
+        .headers("Idempotency-Key", "key", "Fermata-Reply-Token", "token")
+        .header("Fermata-Workflow", workflow)
+        .POST(ofString(body));
   }
 
   private HttpResponse<String> behave(String service, String behaviour) throws Exception {

@@ -90,7 +90,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       pendingCall.fail("the node's disk has no room for another answer");
       return;
     }
-    (pendingCall.repeat ? repeats : waiting).add(pendingCall);
+    (pendingCall.repeat != null ? repeats : waiting).add(pendingCall);
     dispatchSoon();
   }
 

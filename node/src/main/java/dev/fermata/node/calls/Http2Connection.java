@@ -2,6 +2,7 @@ package dev.fermata.node.calls;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import dev.fermata.core.port.CallTransport.Broken;
 import dev.fermata.http.ClientSession;
 import dev.fermata.http.Stream;
 import dev.fermata.node.loop.LaneLoop;
@@ -100,7 +101,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     silent = true;
     for (var stream : session.streams()) {
       if (stream instanceof Call call && !call.pendingCall.post.once()) {
-        call.pendingCall.fail("the connection has fallen silent");
+        call.pendingCall.fail(Broken.SILENT.why());
         session.abandon(call);
       }
     }

@@ -6,6 +6,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.core.schema.BorrowToken;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
@@ -163,15 +164,15 @@ public final class HttpCallTransport implements CallTransport {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    enqueue(post, false, then);
+    enqueue(post, null, then);
   }
 
   @Override
-  public void repeat(Post post, Consumer<Result> then) {
-    enqueue(post, true, then);
+  public void repeat(Post post, Repeat why, Consumer<Result> then) {
+    enqueue(post, why, then);
   }
 
-  private void enqueue(Post post, boolean repeat, Consumer<Result> then) {
+  private void enqueue(Post post, @Nullable Repeat repeat, Consumer<Result> then) {
     long decidedAt = loop.millis();
     Route route;
     try {
@@ -236,7 +237,7 @@ public final class HttpCallTransport implements CallTransport {
     pool.send(
         new PendingCall(
             post,
-            false,
+            null,
             loop.millis(),
             new RequestHeaders(endpoint.origin(), List.of(), null, endpoint.forwarder()),
             loop,

@@ -12,6 +12,7 @@ import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.Compression;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.service.Responses;
@@ -40,7 +41,10 @@ final class PendingCall {
   private static final int BAD_REQUEST = 400;
 
   final Post post;
-  final boolean repeat;
+
+  /** Null unless it was given to {@link CallTransport#repeat}. */
+  final @Nullable Repeat repeat;
+
   final RequestHeaders requestHeaders;
 
   /** Set before the call is sent, if its service uses OAuth. */
@@ -66,7 +70,7 @@ final class PendingCall {
   /** Timeouts count from {@code decidedAtMillis}, when the core asked for the call to be sent. */
   PendingCall(
       Post post,
-      boolean repeat,
+      @Nullable Repeat repeat,
       long decidedAtMillis,
       RequestHeaders requestHeaders,
       LaneLoop loop,
@@ -82,7 +86,9 @@ final class PendingCall {
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
     this.staleAtMillis =
-        repeat || post.perishable() ? decidedAtMillis + CallTransport.FRESH_MILLIS : Long.MAX_VALUE;
+        repeat != null || post.perishable()
+            ? decidedAtMillis + CallTransport.FRESH_MILLIS
+            : Long.MAX_VALUE;
   }
 
   boolean isHead() {

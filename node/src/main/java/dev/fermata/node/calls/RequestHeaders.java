@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.fermata.core.port.CallTransport.Post;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.HttpRequests;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +16,7 @@ import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class RequestHeaders {
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
   private static final Name NAMESPACE = new Name("Fermata-Namespace");
   private static final Name TOKEN = new Name("Fermata-Reply-Token");
+  private static final Name REPEAT = new Name("Fermata-Repeat");
   private static final Name TRACE = new Name("traceparent");
   private static final Name TYPE = new Name("Content-Type");
   private static final Name LENGTH = new Name("Content-Length");
@@ -169,6 +172,9 @@ final class RequestHeaders {
     if (!post.call().isEmpty()) {
       identify(post);
     }
+    if (pendingCall.repeat != null && pendingCall.repeat.getAttempts() > 0) {
+      add(REPEAT, ascii(describe(pendingCall.repeat, System.currentTimeMillis())));
+    }
     if (!post.body().isEmpty() && !isAmongFirst(given, TYPE)) {
       add(TYPE, JSON);
     }
@@ -195,6 +201,21 @@ final class RequestHeaders {
       add(NAMESPACE, ascii(namespace.name()));
     }
     add(TOKEN, ascii(post.replyToken()));
+  }
+
+  /** A dictionary in the syntax of RFC 9651. A time of failure that is not known is that of now. */
+  private static String describe(Repeat repeat, long nowMillis) {
+    return "attempt="
+        + (repeat.getAttempts() + 1)
+        + ", reason="
+        + repeat.getReason().name().toLowerCase(Locale.ROOT).replace('_', '-')
+        + ", failed="
+        + (repeat.getFailedWallMillis() > 0 ? repeat.getFailedWallMillis() : nowMillis)
+        + ", sent="
+        + nowMillis
+        + (repeat.getReason() == Repeat.Reason.SILENCE
+            ? ", waited=" + repeat.getWaitedMillis()
+            : "");
   }
 
   private void add(Name name, AsciiString value) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Monitor;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.tuple.Namespace;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
@@ -124,9 +125,9 @@ public final class Tracing {
       }
 
       @Override
-      public void repeat(Post post, Consumer<Result> then) {
+      public void repeat(Post post, Repeat why, Consumer<Result> then) {
         var span = begin(post, true);
-        calls.repeat(within(span, post), ending(span, then));
+        calls.repeat(within(span, post), why, ending(span, then));
       }
     };
   }

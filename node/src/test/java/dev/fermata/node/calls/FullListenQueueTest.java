@@ -39,7 +39,7 @@ class FullListenQueueTest {
           CompletableFuture.supplyAsync(
               () -> {
                 for (int i = 0; i < 80; i++) {
-                  pool.send(new PendingCall(post, false, 0, headers, loop, gate, _ -> {}));
+                  pool.send(new PendingCall(post, null, 0, headers, loop, gate, _ -> {}));
                 }
                 var sockets = new CompletableFuture<Integer>();
                 loop.last(() -> sockets.complete(pool.sockets()));

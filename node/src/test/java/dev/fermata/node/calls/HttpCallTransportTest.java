@@ -11,6 +11,7 @@ import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.DeclaredCharsets;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.loop.LaneLoop;
@@ -140,6 +141,27 @@ class HttpCallTransportTest {
     assertThat(request.authority().port()).isEqualTo(port);
     assertThat(request.version() == HttpVersion.HTTP_2).isEqualTo(scheme.equals("h2c"));
     assertThat(seen.getLast().connection()).isSameAs(request.connection());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void onlyARepeatSaysWhyAndWhenItWasWritten(String scheme) {
+    var post = post(url(scheme), "echo", ByteString.EMPTY, false);
+    var why =
+        Repeat.newBuilder()
+            .setAttempts(2)
+            .setReason(Repeat.Reason.SENDER_LOST)
+            .setFailedWallMillis(7);
+    var _ = send(post).join();
+    long before = System.currentTimeMillis();
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.repeat(post, why.build(), result::complete));
+    var _ = result.join();
+
+    assertThat(seen.getFirst().getHeader("Fermata-Repeat")).isNull();
+    var parts = seen.getLast().getHeader("Fermata-Repeat").split(", sent=", -1);
+    assertThat(parts[0]).isEqualTo("attempt=3, reason=sender-lost, failed=7");
+    assertThat(Long.parseLong(parts[1])).isBetween(before, System.currentTimeMillis());
   }
 
   /** A proxy may repeat a request that has a key and no body. */

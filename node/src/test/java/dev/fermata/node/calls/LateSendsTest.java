@@ -9,6 +9,7 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.rpc.ArrivedAnswers;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -132,7 +133,14 @@ class LateSendsTest {
     loop.execute(
         () ->
             pool.send(
-                new PendingCall(post, true, loop.millis(), headers, loop, gate, result::complete)));
+                new PendingCall(
+                    post,
+                    Repeat.getDefaultInstance(),
+                    loop.millis(),
+                    headers,
+                    loop,
+                    gate,
+                    result::complete)));
 
     assertThat(result.join()).isEqualTo(Broken.STALE);
     assertThat(arrived).isEmpty();
@@ -166,7 +174,10 @@ class LateSendsTest {
 
   private CompletableFuture<Result> repeat(String url, String operation, int bytes) {
     var result = new CompletableFuture<Result>();
-    loop.execute(() -> overOneSocket.repeat(post(url, operation, bytes), result::complete));
+    loop.execute(
+        () ->
+            overOneSocket.repeat(
+                post(url, operation, bytes), Repeat.getDefaultInstance(), result::complete));
     return result;
   }
 

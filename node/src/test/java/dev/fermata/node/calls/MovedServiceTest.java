@@ -78,7 +78,7 @@ class MovedServiceTest {
     var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
     var result = new CompletableFuture<Result>();
     loop.execute(
-        () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));
+        () -> pool.send(new PendingCall(post, null, 0, headers, loop, gate, result::complete)));
     return result.thenApply(it -> ((Responded) it).body().toStringUtf8());
   }
 

@@ -14,6 +14,7 @@ import dev.fermata.core.port.CallTransport.Responded;
 import dev.fermata.core.port.CallTransport.Result;
 import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.HttpOptions;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.http.Netty;
 import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
@@ -364,7 +365,7 @@ class OddServicesTest {
   private CompletableFuture<Result> repeat(String url, String operation) {
     var post = new Post("odd", url, operation, "po-1", "key", "token", "", BODY, 0);
     var result = new CompletableFuture<Result>();
-    loop.execute(() -> outside.repeat(post, result::complete));
+    loop.execute(() -> outside.repeat(post, Repeat.getDefaultInstance(), result::complete));
     return result;
   }
 
@@ -623,7 +624,10 @@ class OddServicesTest {
     var credentials = ServiceCredentials.read(Files.writeString(dir.resolve("credentials"), line));
     var post = new Post("odd", url, "any", "po-1", "key", "token", "", BODY, 0);
     var result = new CompletableFuture<Result>();
-    loop.execute(() -> new HttpCallTransport(loop, credentials, 8).repeat(post, result::complete));
+    loop.execute(
+        () ->
+            new HttpCallTransport(loop, credentials, 8)
+                .repeat(post, Repeat.getDefaultInstance(), result::complete));
     assertThat(result.join()).isEqualTo(Broken.STALE);
   }
 

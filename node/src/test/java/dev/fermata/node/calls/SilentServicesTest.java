@@ -343,7 +343,7 @@ class SilentServicesTest {
             new ArrivedAnswers());
     var result = new CompletableFuture<Result>();
     loop.execute(
-        () -> pool.send(new PendingCall(post, false, 0, headers, loop, gate, result::complete)));
+        () -> pool.send(new PendingCall(post, null, 0, headers, loop, gate, result::complete)));
     return result;
   }
 }

@@ -215,6 +215,29 @@ class RetryTest {
         .containsExactly(false, true);
   }
 
+  @Test
+  void eachRepeatNamesTheLastAttemptThatMayHaveArrived() {
+    var results =
+        List.of(
+            new CallTransport.Broken("connection refused", true),
+            status(503),
+            CallTransport.Broken.SILENT,
+            new CallTransport.Broken("connection refused", true),
+            new CallTransport.Broken("the connection was closed"),
+            status(200));
+    cluster.service = _ -> results.get(cluster.arrivals.size() - 1);
+    cluster.start("w", "ship", 5);
+
+    assertThat(cluster.result("w")).isEqualTo("answered");
+    assertThat(cluster.repeats)
+        .map(it -> it.getAttempts() == 0 ? "none" : it.getAttempts() + " " + it.getReason())
+        .containsExactly("none", "1 STATUS", "2 SILENCE", "2 SILENCE", "3 NO_RESPONSE");
+    assertThat(cluster.repeats.stream().skip(1).map(it -> it.getFailedWallMillis()))
+        .isSorted()
+        .doesNotContain(0L);
+    assertThat(cluster.repeats.get(2).getWaitedMillis()).isEqualTo(cluster.latencyMillis);
+  }
+
   private void reply(int status) {
     var token = cluster.arrivals.getFirst().post().replyToken();
     var body = ByteString.copyFromUtf8("{}");

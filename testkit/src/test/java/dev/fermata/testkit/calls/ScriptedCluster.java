@@ -20,6 +20,7 @@ import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.core.workflow.Program;
@@ -51,6 +52,7 @@ final class ScriptedCluster {
 
   final Scheduler scheduler;
   final List<Arrival> arrivals = new ArrayList<>();
+  final List<Repeat> repeats = new ArrayList<>();
   Function<CallTransport.Post, CallTransport.Result> service = _ -> status(200);
   long latencyMillis = 1;
   long commitMillis;
@@ -93,7 +95,7 @@ final class ScriptedCluster {
                 .withBudgets(budgets),
             new MemoryRecords(),
             loop -> counted(new SoloLogs(self.getId(), new LogLoop(loop))),
-            _ -> this::receive,
+            _ -> new Service(),
             _ -> isolation);
     this.<String>done(
         then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, origin, then));
@@ -177,6 +179,19 @@ final class ScriptedCluster {
           inFlight--;
           then.accept(result);
         });
+  }
+
+  private final class Service implements CallTransport {
+    @Override
+    public void send(Post post, Consumer<Result> then) {
+      receive(post, then);
+    }
+
+    @Override
+    public void repeat(Post post, Repeat why, Consumer<Result> then) {
+      repeats.add(why);
+      receive(post, then);
+    }
   }
 
   /** The loop of the logs, on which a command is applied after {@link #commitMillis}. */

@@ -41,7 +41,7 @@ public final class Checker {
     this.models = models;
     this.limits = limits;
     this.faults = new Faults(history.all(Fault.class), limits.inFlightMicros());
-    this.repeats = new Repeats(faults, limits.inFlightMicros());
+    this.repeats = new Repeats(faults, limits);
     this.majorities = new Majorities(history, limits.clockErrorMicros());
   }
 

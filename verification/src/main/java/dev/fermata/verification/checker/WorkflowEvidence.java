@@ -3,6 +3,7 @@ package dev.fermata.verification.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Handling;
+import dev.fermata.verification.history.Event.LateResponse;
 import dev.fermata.verification.history.Event.Message;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Reply;
@@ -26,6 +27,7 @@ public final class WorkflowEvidence {
   private final Outcome outcome;
   private final JsonNode input;
   private final List<Call> calls;
+  private final List<LateResponse> lateResponses;
   private final List<Reply> replies;
   private final List<Waiver> waivers;
   private final List<Message> messages;
@@ -38,6 +40,7 @@ public final class WorkflowEvidence {
     this.outcome = outcome;
     this.input = Json.parse(submission.input());
     this.calls = story.calls();
+    this.lateResponses = story.lateResponses();
     this.replies = story.replies();
     this.waivers = story.waivers();
     this.messages = story.messages();
@@ -108,6 +111,15 @@ public final class WorkflowEvidence {
         .filter(reply -> reply.ref().equals(call.ref()))
         .mapToLong(Reply::sentAt)
         .min();
+  }
+
+  /** When the response to a request left its service, be it only a 202. */
+  long respondedAt(Call call) {
+    return lateResponses.stream()
+        .filter(late -> late.arrivedAt() == call.arrivedAt() && late.key().equals(call.key()))
+        .mapToLong(LateResponse::leftAt)
+        .findFirst()
+        .orElse(call.answeredAt());
   }
 
   /** When the cluster first confirmed that it had recorded an answer under this request's key. */

@@ -26,7 +26,12 @@ public record StubRecorder(Consumer<Event> history) implements StubListener {
             Handling.valueOf(call.disposition().name()),
             call.ref(),
             call.value(),
-            call.unreadMicros()));
+            call.repeat()));
+  }
+
+  @Override
+  public void respondedLate(ReceivedCall call, long leftAt) {
+    history.accept(new Event.LateResponse(call.workflow(), call.key(), call.arrivedAt(), leftAt));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fermata.verification.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.fermata.stubs.Repeat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Read.class),
   @JsonSubTypes.Type(Event.ChangePage.class),
   @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.LateResponse.class),
   @JsonSubTypes.Type(Event.Reply.class),
   @JsonSubTypes.Type(Event.Message.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -91,7 +93,7 @@ public sealed interface Event {
    * @param answeredAt when the service responded, be it only with "the answer follows"
    * @param ref unique to this request's answer; for a report, the digest that was reported
    * @param value the amount of a quote; 1 for yes and 0 for no
-   * @param unreadMicros for how long the service had been too busy to read its sockets promptly
+   * @param repeat what the request says of itself, if it says that it is a repeat
    */
   record Call(
       String workflow,
@@ -105,9 +107,9 @@ public sealed interface Event {
       Handling handling,
       String ref,
       long value,
-      long unreadMicros)
+      @Nullable Repeat repeat)
       implements OfWorkflow {
-    /** A request that its service read as it came. */
+    /** A request that does not say that it is a repeat. */
     public Call(
         String workflow,
         String operation,
@@ -132,9 +134,22 @@ public sealed interface Event {
           handling,
           ref,
           value,
-          0);
+          null);
+    }
+
+    /** When its sender wrote it. If it does not say, that is taken to be when it was read. */
+    public long writtenAt() {
+      return repeat == null ? arrivedAt : repeat.sentAt();
+    }
+
+    public int attempt() {
+      return repeat == null ? 1 : repeat.attempt();
     }
   }
+
+  /** A busy service's response to the {@link Call} with this key and arrival left only later. */
+  record LateResponse(String workflow, String key, long arrivedAt, long leftAt)
+      implements OfWorkflow {}
 
   /** What a service did with a request. */
   enum Handling {

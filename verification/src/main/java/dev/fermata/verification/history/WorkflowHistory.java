@@ -57,6 +57,10 @@ public final class WorkflowHistory {
     return all(Call.class, Call::arrivedAt);
   }
 
+  public List<Event.LateResponse> lateResponses() {
+    return all(Event.LateResponse.class, Event.LateResponse::leftAt);
+  }
+
   public List<Event.Waiver> waivers() {
     return all(Event.Waiver.class, Event.Waiver::beganAt);
   }

@@ -2,10 +2,12 @@ package dev.fermata.verification.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.stubs.Repeat;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.Event.Call;
 import dev.fermata.verification.history.Event.Fault;
 import dev.fermata.verification.history.Event.Handling;
+import dev.fermata.verification.history.Event.LateResponse;
 import dev.fermata.verification.history.Event.LostMajority;
 import dev.fermata.verification.history.Event.Outcome;
 import dev.fermata.verification.history.Event.Placement;
@@ -27,6 +29,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each test spoils a good history in one way. In it, 3 units of stock are put at position 1, and
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class CheckerTest {
   private static final Limits LIMITS = Limits.atLeast(1).withInFlight(Duration.ofNanos(10_000));
+  private static final long SILENCE_MICROS = 10_000_000;
   private static final String LINES = "[{\"item\":\"i\",\"price\":50,\"quantity\":2}]";
 
   private final List<Event> events = new ArrayList<>();
@@ -206,18 +211,70 @@ class CheckerTest {
   }
 
   @Test
-  void aLateRepeatMayHaveLainUnreadAtItsService() {
-    assertSound(crash(111, 290), lateApproval(139));
+  void aRepeatThatWasWrittenInTimeMayBeReadLate() {
+    assertSound(
+        crash(111, 290),
+        repeated("approve", new Repeat(2, "sender-lost", 115, 120, SILENCE_MICROS), 900));
   }
 
   @Test
-  void butOnlyForAsLongAsThatWasBehind() {
-    assertBroken(Rule.FETCHED_ONCE, crash(111, 290), lateApproval(1));
+  void oneThatWasWrittenAfterItsAnswerWasRecordedHasNoExcuse() {
+    assertBroken(
+        Rule.FETCHED_ONCE,
+        new LateResponse("po-1", "approve/", 110, 800),
+        repeated("approve", new Repeat(2, "silence", 200, 250, SILENCE_MICROS), 900));
   }
 
-  private static Call lateApproval(long unread) {
+  @Test
+  void aServiceThatHadNotYetRespondedWasSilent() {
+    assertSound(
+        new LateResponse("po-1", "check/", 110, 200),
+        repeated("check", new Repeat(2, "silence", 150, 160, SILENCE_MICROS), 210));
+  }
+
+  @Test
+  void soWasOneThatReadTheRepeatBeforeTheFirstAttempt() {
+    assertSound(repeated("check", new Repeat(2, "silence", 102, 104, SILENCE_MICROS), 105));
+  }
+
+  @Test
+  void soWasOneThatNeverReadTheAttemptThatWasGivenUp() {
+    assertSound(repeated("check", new Repeat(3, "silence", 150, 160, SILENCE_MICROS), 210));
+  }
+
+  @Test
+  void oneThatHadRespondedWasNot() {
+    assertBroken(
+        Rule.FETCHED_ONCE,
+        repeated("check", new Repeat(2, "silence", 150, 160, SILENCE_MICROS), 900));
+  }
+
+  @Test
+  void norWasOneThatItsSenderDidNotWaitFor() {
+    assertBroken(Rule.FETCHED_ONCE, repeated("check", new Repeat(2, "silence", 111, 112, 2), 900));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "no-response", "sender-lost"})
+  void noOtherReasonCountsUnlessTheHistoryShowsIt(String reason) {
+    assertBroken(
+        Rule.FETCHED_ONCE,
+        new LateResponse("po-1", "check/", 110, 200),
+        repeated("check", new Repeat(2, reason, 150, 160, SILENCE_MICROS), 210));
+  }
+
+  @Test
+  void aFaultAfterARepeatWasWrittenDoesNotExplainIt() {
+    assertBroken(
+        Rule.FETCHED_ONCE,
+        crash(115, 150),
+        repeated("check", new Repeat(2, "sender-lost", 111, 112, SILENCE_MICROS), 210));
+  }
+
+  private static Call repeated(String operation, Repeat repeat, long readAt) {
+    var how = operation.equals("approve") ? Handling.DEFERRED : Handling.ANSWERED;
     return new Call(
-        "po-1", "approve", "", "approve/", "t", 7, 250, 250, Handling.DEFERRED, "again", 1, unread);
+        "po-1", operation, "", operation + "/", "t", 7, readAt, readAt, how, "again", 1, repeat);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.Prepares;
@@ -108,13 +109,19 @@ final class Delivery extends KeptIntent {
     }
   }
 
-  /** The sender may be another than the one that saw the 401, and hold a rejected token too. */
+  /**
+   * Adds why it is sent again. After a 401, the sender may be another than the one that saw it, and
+   * hold a rejected token too.
+   */
   Intent intentToSend() {
-    if (!past.state().getTokenRejected()) {
+    var state = past.state();
+    if (!state.getTokenRejected() && !state.hasRepeat()) {
       return intent();
     }
-    var marked = intent().toBuilder();
-    marked.getHttpBuilder().setNeedsNewToken(true);
+    var marked = intent().toBuilder().setRepeat(state.getRepeat());
+    if (state.getTokenRejected()) {
+      marked.getHttpBuilder().setNeedsNewToken(true);
+    }
     return marked.build();
   }
 
@@ -344,9 +351,9 @@ final class Delivery extends KeptIntent {
   }
 
   /** Its sender is lost, and no other has room for it now. */
-  void waitAfterLoss(long time) {
-    past = past.withUnknownOutcome();
-    waitUntil(time);
+  void waitAfterLoss(Grant grant) {
+    past = past.withUnknownOutcome().toRepeatAfter(Repeat.Reason.SENDER_LOST, grant.wallMillis());
+    waitUntil(grant.time());
   }
 
   Answer qualify(Answer answer) {
@@ -397,7 +404,7 @@ final class Delivery extends KeptIntent {
       enter(Stage.WAITING, due);
       return null;
     }
-    past = failed;
+    past = failed.toRepeatAfter(report);
     enter(Stage.WAITING, time + wait);
     var retry =
         new CallQueue.Retry(past.waitingSection(intent), due, workflow, queued(), past.failures());
@@ -418,7 +425,8 @@ final class Delivery extends KeptIntent {
       past = past.withError("its sender was lost");
       return Answers.of(call, Answer.Kind.LOST);
     }
-    past = Withholding.withOtherCluster(intent, past.withUnknownOutcome(), grant);
+    past = past.withUnknownOutcome().toRepeatAfter(Repeat.Reason.SENDER_LOST, grant.wallMillis());
+    past = Withholding.withOtherCluster(intent, past, grant);
     if (Withholding.isNeeded(intent, past, grant)) {
       withhold(grant.time());
     } else {
@@ -486,7 +494,7 @@ final class Delivery extends KeptIntent {
 
   private void fail(Answer refusal, long time) {
     boolean again = Prepares.outlastsRefusal(intent, refusal);
-    past = past.outlastingRefusal(again).withoutRejectedToken();
+    past = past.outlastingRefusal(again).withoutRejectedToken().toRepeatAfter(refusal);
     long wait = again ? Retries.delayMillis(intent.getRetry(), past.failures(), 0, nonce) : 0;
     enter(Stage.FAILED, time + wait);
   }

@@ -37,7 +37,7 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
           handOver(entry);
         } else {
-          entry.delivery.waitAfterLoss(grant.time());
+          entry.delivery.waitAfterLoss(grant);
           table.changed(entry);
         }
       }

@@ -5,6 +5,7 @@ import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.DeliveryState;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.Prepares;
 import dev.fermata.core.service.Retries;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,31 @@ record PastSends(DeliveryState state, long firstWallMillis) {
 
   PastSends withoutRejectedToken() {
     return state.getTokenRejected() ? with(state.toBuilder().clearTokenRejected()) : this;
+  }
+
+  /** Notes an attempt that has failed and may have arrived, for the next to tell its service. */
+  PastSends toRepeatAfter(Repeat.Reason reason, long wallMillis) {
+    return toRepeatAfter(Repeat.newBuilder().setReason(reason).setFailedWallMillis(wallMillis));
+  }
+
+  /** The same for a sender's report, unless that says that nothing was sent. */
+  PastSends toRepeatAfter(Answer report) {
+    var attempt = report.getAttempt();
+    if (report.getKind() == Answer.Kind.FAILED) {
+      return toRepeatAfter(Repeat.Reason.STATUS, attempt.getWallMillis());
+    } else if (attempt.getUnsent()) {
+      return this;
+    }
+    return toRepeatAfter(
+        Repeat.newBuilder()
+            .setReason(attempt.getSilence() ? Repeat.Reason.SILENCE : Repeat.Reason.NO_RESPONSE)
+            .setFailedWallMillis(attempt.getWallMillis())
+            .setWaitedMillis(attempt.getWaitedMillis()));
+  }
+
+  private PastSends toRepeatAfter(Repeat.Builder failure) {
+    return with(
+        state.toBuilder().setRepeat(failure.setAttempts(state.getRepeat().getAttempts() + 1)));
   }
 
   PastSends withError(String error) {

@@ -437,7 +437,7 @@ public final class Caller {
     if (stopping && post.once()) {
       then.accept(CallTransport.Broken.STALE);
     } else if (grant.repeat) {
-      callTransport.repeat(post, then);
+      callTransport.repeat(post, intent.getRepeat(), then);
     } else {
       lastFirstSendAt = loop.millis();
       callTransport.send(post, then);
@@ -447,6 +447,7 @@ public final class Caller {
   /** Counts a call as in flight until its result is reported. */
   private Consumer<CallTransport.Result> reporting(Grant grant) {
     inFlight++;
+    long beganAt = loop.millis();
     Runnable ended =
         grant.intent.getKind() == Intent.Kind.ONCE
             ? onceCalls.add(grant.group.workflow, grant.intent, grant.nonce)
@@ -454,7 +455,15 @@ public final class Caller {
     return result -> {
       inFlight--;
       ended.run();
-      grant.group.report(grant.intent, answerOf(grant, result));
+      var answer = answerOf(grant, result);
+      if (result.equals(CallTransport.Broken.SILENT)) {
+        var silence =
+            answer.getAttempt().toBuilder()
+                .setSilence(true)
+                .setWaitedMillis(loop.millis() - beganAt);
+        answer = answer.toBuilder().setAttempt(silence).build();
+      }
+      grant.group.report(grant.intent, answer);
     };
   }
 
@@ -564,8 +573,11 @@ public final class Caller {
     return needed ? marked.toBuilder().setSenderNonce(grant.nonce).build() : marked;
   }
 
-  private static FailedAttempt.Builder attemptOf(Grant grant) {
-    return FailedAttempt.newBuilder().setNonce(grant.nonce).setEarlyRetries(true);
+  private FailedAttempt.Builder attemptOf(Grant grant) {
+    return FailedAttempt.newBuilder()
+        .setNonce(grant.nonce)
+        .setEarlyRetries(true)
+        .setWallMillis(loop.wallMillis());
   }
 
   /** Builds an answer from a service's response, or from a reply that the service posted later. */
