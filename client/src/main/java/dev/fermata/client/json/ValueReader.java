@@ -3,6 +3,7 @@ package dev.fermata.client.json;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.values.MapKeys;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
@@ -84,13 +85,16 @@ final class ValueReader {
 
   private Object map(JsonNode json, JavaType type, String path) {
     require(json.isObject(), path, "must be an object");
-    var map = new LinkedHashMap<@Nullable Object, @Nullable Object>();
+    var map = new LinkedHashMap<Object, @Nullable Object>();
     for (var field : json.properties()) {
       var inner = path + "." + field.getKey();
-      var key = Scalars.ofKey(field.getKey(), type.getKeyType().getRawClass());
-      map.put(
-          read(key, type.getKeyType(), inner),
-          read(field.getValue(), type.getContentType(), inner));
+      var name = Scalars.ofKey(field.getKey(), type.getKeyType().getRawClass());
+      var key = read(name, type.getKeyType(), inner);
+      if (key == null) {
+        throw mismatch(inner, "is no key");
+      }
+      MapKeys.requireNew(map, key, problem -> mismatch(inner, problem));
+      map.put(key, read(field.getValue(), type.getContentType(), inner));
     }
     return map;
   }
@@ -171,7 +175,11 @@ final class ValueReader {
 
   private static void require(boolean fits, String path, String problem) {
     if (!fits) {
-      throw new IllegalArgumentException(path + " " + problem);
+      throw mismatch(path, problem);
     }
+  }
+
+  private static IllegalArgumentException mismatch(String path, String problem) {
+    return new IllegalArgumentException(path + " " + problem);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -13,11 +14,13 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.google.protobuf.ByteString;
 import dev.fermata.client.json.JsonValues;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.testkit.values.Values.Everything;
 import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The client and the nodes share an encoder, but each finds types and annotations in its own way.
@@ -87,6 +91,34 @@ class ClientValuesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> JsonValues.toJson(new Box<>(content)))
         .withMessage(byWorkflow.getMessage());
+  }
+
+  record Counts(Map<Integer, Integer> byShelf, Map<Duration, Integer> byAge) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"byShelf\": {\"1\": 5, \"1.0\": 9}}",
+        "{\"byAge\": {\"PT1H\": 5, \"PT60M\": 9}}"
+      })
+  void bothRefuseTwoSpellingsOfAKeyInTheSameWords(String json) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> JsonValues.fromJson(JsonValues.parse(json.getBytes(UTF_8)), Counts.class))
+        .withMessageEndingWith("is a second spelling of a key")
+        .withMessage(
+            catchThrowable(() -> Decoder.TUPLE.decode(ByteString.copyFromUtf8(json), Counts.class))
+                .getMessage());
+  }
+
+  @Test
+  void neitherReadsANullKey() {
+    var json = ByteString.copyFromUtf8("{\"byShelf\": {\"null\": 5}}");
+
+    assertThat(catchThrowable(() -> Decoder.TUPLE.decode(json, Counts.class)))
+        .hasMessageStartingWith("value.byShelf.null ");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> JsonValues.fromJson(JsonValues.parse(json.toByteArray()), Counts.class))
+        .withMessageStartingWith("value.byShelf.null ");
   }
 
   record Huge(BigInteger number) {}

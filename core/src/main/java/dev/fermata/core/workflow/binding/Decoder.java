@@ -16,6 +16,7 @@ import dev.fermata.core.workflow.binding.JsonType.RecordOf;
 import dev.fermata.core.workflow.binding.JsonType.SealedOf;
 import dev.fermata.core.workflow.binding.JsonType.SetOf;
 import dev.fermata.core.workflow.binding.JsonType.Unsupported;
+import dev.fermata.values.MapKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -194,9 +195,7 @@ public enum Decoder {
       var name = json.string(field);
       try {
         var key = key(name, type.key());
-        if (map.containsKey(key)) {
-          throw new TypeMismatch("is a second spelling of a key");
-        }
+        MapKeys.requireNew(map, key, TypeMismatch::new);
         map.put(key, value(json, field + 1, type.value()));
       } catch (TypeMismatch mismatch) {
         throw mismatch.within("." + ByteString.copyFromUtf8(name).toStringUtf8());
