@@ -1,4 +1,4 @@
-# 1920: A save still compares a tree's keys (open)
+# 1920: A save still compared a tree's keys
 
 **Found by.** A model that wrote none of the code, on a real node.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix of 1550 removed one check of the keys, and missed `ExactShapes.requireAscending`. `TreesTest` passes, probably because its count is copied before its tree is.
 
-**A fix.** None has been tried. A tree that keeps its layout seems not to need that check.
+**Fix.** The check is deleted, since a tree that keeps its layout does not need it. See [keys with effects](../keys-with-effects.md).
 
-**Test.** `OpenCheckpointBugsTest.keysAreComparedOnlyWhenTheProgramAsks`.
+**Test.** `KeyEffectsTest.keysAreComparedOnlyWhenTheProgramAsks`, and `KeyCheckTest` for a checkpoint.

@@ -358,8 +358,6 @@ class ExactnessTest {
   @ValueSource(
       strings = {
         "var k = new ArrayList<>(List.of(1)); var v = new HashSet<>(List.of(List.of(), k)); k.clear();",
-        "var k = new int[] {2}; var v = new TreeMap<int[], E>(Comparator.comparing(a -> a[0]));"
-            + " v.put(new int[] {1}, E.A); v.put(k, E.B); k[0] = 1;",
         "var v = Map.of().keySet().getClass();",
         "var v = new java.text.ParseException(\"\", 7) {};",
         "var v = java.net.URI.create(\"a/\").relativize(java.net.URI.create(\"a/b:c\"));"

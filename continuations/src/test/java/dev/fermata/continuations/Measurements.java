@@ -5,6 +5,7 @@ import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Step;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import toy.programs.Language;
 
 /** Prints the numbers in journal/continuations.md. It is run by hand, and asserts nothing. */
@@ -31,6 +32,10 @@ final class Measurements {
     fork(
         "fork with an ArrayList",
         "new ArrayList<>(List.of(new Line(\"a\", 1), new Line(\"b\", 2), new Line(\"c\", 3)))");
+    for (var key : List.of("\"k\" + i", "new Line(\"k\" + i, i)", "new Counter(i)")) {
+      table(key, 10);
+      table(key, 1_000);
+    }
     time("load of the Language samples", 5, () -> Run.load(Language.class));
     BudgetTest.RUNAWAYS.forEach(Measurements::runaway);
   }
@@ -69,6 +74,22 @@ final class Measurements {
                 + "); return (Supplier<Object>) () -> request;");
     Object lambda = ((Step.Returned) Run.start(program, "run").finish()).value();
     time(what, 300_000, () -> program.copy(lambda, HostObjects.NONE));
+  }
+
+  /** A save and a copy of a hash table. Only a {@code Counter} is a mutable key. */
+  private static void table(String key, int size) {
+    var members =
+        "record Line(String item, int count) {} static class Counter { int n;"
+            + " Counter(int n) { this.n = n; } public int hashCode() { return n; } }";
+    var body =
+        "var map = new HashMap<Object, Integer>(); for (int i = 0; i < %d; i++) map.put(%s, i);"
+            .formatted(size, key);
+    var program = Source.load(members, body + " host.take(); return map;");
+    var run = Run.start(program, "run");
+    var what = "%d keys like %s".formatted(size, key);
+    time("save of " + what, 1_000_000 / size, run::save);
+    Object map = ((Step.Returned) run.finish()).value();
+    time("fork with " + what, 1_000_000 / size, () -> program.copy(map, HostObjects.NONE));
   }
 
   private static void runaway(String body) {

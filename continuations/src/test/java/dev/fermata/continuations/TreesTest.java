@@ -49,6 +49,15 @@ class TreesTest {
         return v.remove(dearer) + " " + v.add(dearer) + v;
         """,
         """
+        var v = new TreeMap<int[], String>(Comparator.comparing(a -> a[0]));
+        v.put(new int[] {1}, "a");
+        v.put(new int[] {2}, "b");
+        v.lastKey()[0] = 1;
+        PAUSE;
+        var seen = v.get(new int[] {1}) + v.get(new int[] {2}) + v.values();
+        return seen + v.remove(new int[] {1}) + v.get(new int[] {1}) + v.values();
+        """,
+        """
         var v = new Tally();
         for (int i = 0; i < 20; i++) {
           PAUSE;

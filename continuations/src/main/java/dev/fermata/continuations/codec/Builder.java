@@ -3,18 +3,12 @@ package dev.fermata.continuations.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.continuations.codec.Shape.Parts;
-import dev.fermata.continuations.library.FrozenMap;
-import dev.fermata.continuations.library.FrozenSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The stack machine that rebuilds a graph from the steps of a {@link Walk}. */
@@ -150,7 +144,7 @@ final class Builder implements Steps {
   }
 
   private void fill(Shape shape, Object object, Parts body) {
-    if (!maybeCyclic || !hashesOrCompares(shape, object)) {
+    if (!maybeCyclic || !CollectionShapes.hashesOrCompares(shape, object)) {
       shape.fill().accept(object, body);
       return;
     }
@@ -162,15 +156,6 @@ final class Builder implements Steps {
   @Override
   public void discard(int parts) {
     pop(parts);
-  }
-
-  private static boolean hashesOrCompares(Shape shape, Object object) {
-    if (object instanceof TreeMap || object instanceof TreeSet) {
-      return TreeShapes.ALL.stream().noneMatch(it -> it.name().equals(shape.name()));
-    }
-    return Shapes.isJdk(object.getClass())
-        ? object instanceof Set || object instanceof Map
-        : object instanceof FrozenSet || object instanceof FrozenMap;
   }
 
   private void push(Object object) {
@@ -212,7 +197,8 @@ final class Builder implements Steps {
     boolean isWhole() {
       try {
         var now = shape.body().apply(collection);
-        return Arrays.equals(now.values(), body.values(), (a, b) -> a == b ? 0 : 1);
+        return CollectionShapes.findsEachKey(collection)
+            && Arrays.equals(now.values(), body.values(), (a, b) -> a == b ? 0 : 1);
       } catch (RuntimeException _) {
         return false;
       }

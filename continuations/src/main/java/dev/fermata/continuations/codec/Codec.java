@@ -66,17 +66,29 @@ public final class Codec {
   }
 
   public byte[] save(@Nullable Object root, HostObjects host) {
-
-    var writer = new StepWriter(header(), MAX_COMPRESSIBLE_BYTES);
-    meteredOr(
-        thrown ->
-            thrown instanceof UnsavableException unsavable
-                ? unsavable
-                : new UnsavableException("Cannot save: " + whatIs(thrown)),
-        () -> new Walk(constants, true, value -> shapeOf(value, host), writer).from(root));
-    byte[] bytes = writer.toBytes(Integer.BYTES);
+    byte[] bytes =
+        meteredOr(
+            thrown ->
+                thrown instanceof UnsavableException unsavable
+                    ? unsavable
+                    : new UnsavableException("Cannot save: " + whatIs(thrown)),
+            () -> {
+              var keys = new KeyCheck(shapes, constants);
+              byte[] written = write(root, host, keys::note);
+              if (keys.isNeeded()) {
+                keys.run(reshaper -> write(root, host, reshaper), written);
+              }
+              return written;
+            });
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
     return bytes;
+  }
+
+  /** Leaves room for the checksum. */
+  private byte[] write(@Nullable Object root, HostObjects host, KeyCheck.Reshaper reshaper) {
+    var writer = new StepWriter(header(), MAX_COMPRESSIBLE_BYTES);
+    new Walk(constants, true, it -> reshaper.reshape(it, shapeOf(it, host)), writer).from(root);
+    return writer.toBytes(Integer.BYTES);
   }
 
   public @Nullable Object restore(byte[] bytes, HostObjects host) {

@@ -89,7 +89,7 @@ final class CollectionShapes {
             HOLDER,
             _ -> Parts.NONE,
             _ -> new FrozenMap<>(Map.of()),
-            CollectionShapes::mappings,
+            CollectionShapes::keysAndValues,
             (map, parts) -> refill(((FrozenMap) map).backing(), parts)),
         new FrozenMap<>(Map.of()),
         Map.of(),
@@ -138,7 +138,7 @@ final class CollectionShapes {
         MUTABLE,
         map -> Parts.of(typeOfAny(map.isEmpty() ? keysThatFit(map, candidates) : map.keySet())),
         p -> new EnumMap<>(p.<Class>get(0)),
-        CollectionShapes::mappings,
+        CollectionShapes::keysAndValues,
         CollectionShapes::refill);
   }
 
@@ -198,7 +198,13 @@ final class CollectionShapes {
       Class<M> type, Function<M, Parts> head, Function<Parts, M> create) {
     BY_TYPE.put(
         type,
-        filled(type, MUTABLE, head, create, CollectionShapes::mappings, CollectionShapes::refill));
+        filled(
+            type,
+            MUTABLE,
+            head,
+            create,
+            CollectionShapes::keysAndValues,
+            CollectionShapes::refill));
   }
 
   /** Gives a shape to the classes of these samples, most of which the JDK does not name. */
@@ -209,16 +215,7 @@ final class CollectionShapes {
   }
 
   private static Parts elements(Collection<?> collection) {
-    Object[] elements = collection.toArray();
-    if (collection instanceof Set<?> set) {
-      Arrays.stream(elements).forEach(element -> requireFound(set.contains(element)));
-    }
-    return new Parts(elements);
-  }
-
-  private static Parts mappings(Map<?, ?> map) {
-    map.keySet().forEach(key -> requireFound(map.containsKey(key)));
-    return keysAndValues(map);
+    return new Parts(collection.toArray());
   }
 
   static Parts keysAndValues(Map<?, ?> map) {
@@ -231,11 +228,29 @@ final class CollectionShapes {
     return new Parts(parts);
   }
 
-  /** Refuses a collection that cannot find one of its keys, since a restored copy would find it. */
-  static void requireFound(boolean found) {
-    if (!found) {
-      throw new Shape.Unfit("A key has changed since it was added: remove it before changing it");
+  /** Whether filling this object with this shape calls methods of its keys, or its comparator. */
+  static boolean hashesOrCompares(Shape shape, Object object) {
+    if (object instanceof TreeMap || object instanceof TreeSet) {
+      return TreeShapes.ALL.stream().noneMatch(it -> it.name().equals(shape.name()));
     }
+    return Shapes.isJdk(object.getClass())
+        ? object instanceof Set || object instanceof Map
+        : object instanceof FrozenSet || object instanceof FrozenMap;
+  }
+
+  /** The keys of a map, or the elements of a set. */
+  static Set<?> keysOf(Object collection) {
+    return collection instanceof Map<?, ?> map ? map.keySet() : (Set<?>) collection;
+  }
+
+  /** A collection that cannot find one of its keys differs from its copy, which would find it. */
+  static boolean findsEachKey(Object collection) {
+    var keys = keysOf(collection);
+    return Arrays.stream(keys.toArray()).allMatch(keys::contains);
+  }
+
+  static Shape.Unfit changedKey() {
+    return new Shape.Unfit("A key has changed since it was added: remove it before changing it");
   }
 
   private static void refill(Collection collection, Parts parts) {

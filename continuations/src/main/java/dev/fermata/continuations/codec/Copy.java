@@ -1,22 +1,17 @@
 package dev.fermata.continuations.codec;
 
+import dev.fermata.continuations.codec.KeyCheck.Reshaper;
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.runtime.Location;
-import java.util.ConcurrentModificationException;
 import org.jspecify.annotations.Nullable;
 
 /** One deep copy. Objects that are provably immutable are shared, which is usually all of them. */
 final class Copy {
-  /** Bounds on the search for immutability. Past them, an object is simply copied. */
-  private static final int MAX_DEPTH = 24;
-
-  private static final int MAX_VISITS = 100_000;
-
   private final Shapes shapes;
   private final Constants constants;
   private final HostObjects host;
-  private int visits;
+  private final Immutability immutability;
 
   /** What stands for the object that the walk has just reached, if that is not copied. */
   private Object standIn = this;
@@ -25,16 +20,22 @@ final class Copy {
     this.shapes = shapes;
     this.constants = constants;
     this.host = host;
+    immutability = new Immutability(shapes, constants, host);
   }
 
   @Nullable Object of(@Nullable Object value) {
-    if (isFrozen(value, 0)) {
+    if (immutability.isFrozen(value)) {
       return value;
     }
     var builder = new Builder(constants);
-    var shared = Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> standIn);
-    new Walk(constants, false, it -> isShared(it) ? shared : shapes.exactlyOf(it), builder)
-        .from(value);
+    var keys = new KeyCheck(shapes, constants);
+    try {
+      walk(value, keys::note, builder);
+    } catch (RuntimeException thrownByAKey) {
+      check(keys, value);
+      throw thrownByAKey;
+    }
+    check(keys, value);
     try {
       return builder.finish();
     } catch (Shape.Unfit e) {
@@ -43,49 +44,39 @@ final class Copy {
     }
   }
 
+  private void check(KeyCheck keys, @Nullable Object value) {
+    if (!keys.isNeeded()) {
+      return;
+    }
+    KeyCheck.Graph graph = reshaper -> new Copy(shapes, constants, host).write(value, reshaper);
+    try {
+      keys.run(graph, graph.write(Reshaper.NONE));
+    } catch (UnsavableException e) {
+      throw e.hasChangedObjects()
+          ? UnsavableException.afterChanges(Location.here() + ": " + e.getMessage())
+          : e;
+    }
+  }
+
+  /** Encodes the objects that would be copied. A copy has no limit on its size. */
+  private byte[] write(@Nullable Object value, Reshaper reshaper) {
+    var writer = new StepWriter(new byte[0], Integer.MAX_VALUE / 2);
+    walk(value, reshaper, writer);
+    return writer.toBytes(0);
+  }
+
+  private void walk(@Nullable Object value, Reshaper reshaper, Steps steps) {
+    var shared = Shape.built(Object.class, Kind.VALUE, _ -> Parts.NONE, _ -> standIn);
+    new Walk(
+            constants,
+            false,
+            it -> isShared(it) ? shared : reshaper.reshape(it, shapes.exactlyOf(it)),
+            steps)
+        .from(value);
+  }
+
   private boolean isShared(Object value) {
     standIn = shapes.isHosts(value.getClass()) ? host.copy(value) : value;
-    return standIn != value || isFrozen(value, 0);
-  }
-
-  private boolean isFrozen(@Nullable Object value, int depth) {
-    if (value == null || Leaves.isScalar(value)) {
-      return true;
-    }
-    Class<?> type = value.getClass();
-    if (shapes.isHosts(type)) {
-      if (host.copy(value) != value) {
-        return false;
-      }
-      if (!type.isRecord() || constants.numberOf(value) != null) {
-        return true;
-      }
-    }
-    Shape shape = shapes.of(type);
-    return switch (shape.kind()) {
-      case VALUE, FLAT -> true;
-      case MUTABLE -> false;
-      case HOLDER ->
-          depth < MAX_DEPTH && visits < MAX_VISITS && holdsOnlyFrozen(shape, value, depth);
-    };
-  }
-
-  private boolean holdsOnlyFrozen(Shape shape, Object value, int depth) {
-    try {
-      return allFrozen(shape.head().apply(value), depth + 1)
-          && allFrozen(shape.body().apply(value), depth + 1);
-    } catch (Shape.Unfit | ConcurrentModificationException e) {
-      return false; // The walk will fail in the same way, and can say where.
-    }
-  }
-
-  private boolean allFrozen(Parts parts, int depth) {
-    visits += parts.size();
-    for (Object part : parts.values()) {
-      if (!isFrozen(part, depth)) {
-        return false;
-      }
-    }
-    return true;
+    return standIn != value || immutability.isFrozen(value);
   }
 }

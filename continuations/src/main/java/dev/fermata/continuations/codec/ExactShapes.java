@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.ClassNames;
-import dev.fermata.continuations.library.FrozenMap;
-import dev.fermata.continuations.library.FrozenSet;
 import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Portable;
 import java.lang.reflect.Field;
@@ -31,11 +29,9 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.WeekFields;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -43,8 +39,6 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +129,7 @@ final class ExactShapes {
   static @Nullable Shape of(Object value) {
     var tree = TreeShapes.of(value);
     if (tree != null) {
-      return checked(value, tree);
+      return tree;
     }
     return CONSTANT_NAMES.containsKey(value) ? CONSTANT : BY_TYPE.get(value.getClass());
   }
@@ -160,12 +154,6 @@ final class ExactShapes {
 
   private static void requireFit(Object value) {
     switch (value) {
-      case TreeSet<?> set -> requireAscending(set, set.comparator());
-      case TreeMap<?, ?> map -> requireAscending(map.keySet(), map.comparator());
-      case HashSet<?> set -> requireDistinct(set);
-      case FrozenSet<?> set -> requireDistinct(set);
-      case HashMap<?, ?> map -> requireDistinct(map.keySet());
-      case FrozenMap<?, ?> map -> requireDistinct(map.keySet());
       case URI uri when !isSpelledByItsText(uri) ->
           throw new Shape.Unfit("Its text means another URI: make it with URI.create");
       case Class<?> type when ClassNames.isNumbered(type) ->
@@ -174,19 +162,6 @@ final class ExactShapes {
           throw new Shape.Unfit("It has fields that only the JDK can set: keep what it tells");
       default -> {}
     }
-  }
-
-  @SuppressWarnings({"unchecked", "rawtypes"})
-  private static void requireAscending(Collection<?> keys, @Nullable Comparator<?> given) {
-    Comparator order = given == null ? Comparator.naturalOrder() : given;
-    Object[] all = keys.toArray();
-    for (int i = 1; i < all.length; i++) {
-      CollectionShapes.requireFound(order.compare(all[i - 1], all[i]) < 0);
-    }
-  }
-
-  private static void requireDistinct(Collection<?> keys) {
-    CollectionShapes.requireFound(new HashSet<>(keys).size() == keys.size());
   }
 
   private static boolean isSpelledByItsText(URI uri) {

@@ -179,7 +179,9 @@ final class IdentityShapes {
 
   private static Set<?> copyOf(Set<?> set) {
     var copy = new LinkedHashSet<>(set);
-    CollectionShapes.requireFound(copy.size() == set.size() && set.containsAll(copy));
+    if (copy.size() != set.size()) {
+      throw CollectionShapes.changedKey();
+    }
     return copy;
   }
 

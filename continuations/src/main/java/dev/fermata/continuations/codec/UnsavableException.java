@@ -5,6 +5,7 @@ public final class UnsavableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final boolean tooLarge;
+  private boolean hasChangedObjects;
 
   UnsavableException(String message) {
     this(message, false);
@@ -13,6 +14,20 @@ public final class UnsavableException extends RuntimeException {
   UnsavableException(String message, boolean tooLarge) {
     super(message);
     this.tooLarge = tooLarge;
+  }
+
+  static UnsavableException afterChanges(String message) {
+    var exception = new UnsavableException(message);
+    exception.hasChangedObjects = true;
+    return exception;
+  }
+
+  /**
+   * Whether the attempt ran code of the program that changed its objects. They are then no longer
+   * what a replay would give, and must be neither used nor saved.
+   */
+  public boolean hasChangedObjects() {
+    return hasChangedObjects;
   }
 
   /** Whether only the checkpoint's size stood in the way. */

@@ -44,6 +44,9 @@ final class Checkpointer {
 
   private boolean hadLastChance;
 
+  /** Set once a save has changed the program's objects. This run must not take another step. */
+  private @Nullable Stop spoiled;
+
   /**
    * @param restored is in the state of the last checkpoint
    */
@@ -91,8 +94,14 @@ final class Checkpointer {
     return true;
   }
 
-  /** The pause of a workflow whose replay would grow without bound, if the time for it has come. */
+  /**
+   * The pause of a workflow whose replay would grow without bound, if the time for it has come. Or
+   * that of one whose objects a save has changed.
+   */
   @Nullable Stop pause() {
+    if (spoiled != null) {
+      return spoiled;
+    }
     if (whyUnsaved == null || journal.sinceCheckpoint() < pauseAt) {
       return null;
     }
@@ -111,7 +120,8 @@ final class Checkpointer {
     // And no checkpoint says that the root has returned.
     if (journal.sinceCheckpoint() == 0
         || !interpreter.program().hasCode()
-        || interpreter.returnedRoot() != null) {
+        || interpreter.returnedRoot() != null
+        || spoiled != null) {
       return false;
     }
     whyUnsaved = null;
@@ -136,7 +146,13 @@ final class Checkpointer {
     } catch (UnsavableException e) {
       progress.setWarning(String.valueOf(e.getMessage()));
       whyUnsaved = progress.getWarning();
-      if (!e.isTooLarge() && isCloseToPause()) {
+      if (e.hasChangedObjects()) {
+        spoiled =
+            new Stop(
+                Stop.UNSAVABLE,
+                whyUnsaved
+                    + "\nNothing was committed or lost. Deploy that change, and migrate the workflow.");
+      } else if (!e.isTooLarge() && isCloseToPause()) {
         due = Math.min(due, effort(interpreter) + LAST_ATTEMPTS_EVENTS);
       }
       return false;

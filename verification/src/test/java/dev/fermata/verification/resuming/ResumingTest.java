@@ -27,16 +27,14 @@ class ResumingTest {
     var calm = TestCluster.of(Resumed.class);
     var resumed = TestCluster.resumingAtEveryWait(Resumed.class);
     var different =
-        Stream.of("sortedSingleton", "constantOfTheJdk", "enumSetChangedInItsLoop")
+        Stream.of("tieInATreeSet", "sortedSingleton", "constantOfTheJdk", "enumSetChangedInItsLoop")
             .filter(type -> !result(calm, type).equals(result(resumed, type)))
             .toList();
     assertThat(different).as("programs that end differently").isEmpty();
 
-    // These get no checkpoint, which the test kit reports.
-    for (var type : List.of("tieInATreeSet", "fieldOfAnException")) {
-      assertThatThrownBy(() -> result(resumed, type))
-          .hasMessageContaining("cannot be checkpointed");
-    }
+    // This gets no checkpoint, which the test kit reports.
+    assertThatThrownBy(() -> result(resumed, "fieldOfAnException"))
+        .hasMessageContaining("cannot be checkpointed");
   }
 
   @Test

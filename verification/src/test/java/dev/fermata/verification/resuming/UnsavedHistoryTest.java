@@ -31,6 +31,21 @@ class UnsavedHistoryTest {
             Pause.Aborted.class, it -> assertThat(it.ending().getPause()).isTrue());
   }
 
+  @Test
+  void oneWhoseObjectsASaveHasChangedIsPausedAtOnce() throws Program.Refused {
+    var program = Program.load(Program.pack(List.of(HashCounts.class)));
+    var execution = Execution.resume(program, history("countsHashesForLong").build());
+    assertThat(execution.run(0)).isInstanceOf(Pause.Yielded.class);
+
+    assertThat(execution.drain().hasCheckpoint()).isFalse();
+
+    var ending = ((Pause.Aborted) execution.run(0)).ending();
+    assertThat(ending.getPause()).isTrue();
+    assertThat(ending.getReason()).isEqualTo("unsavable");
+    assertThat(ending.getDetail()).contains("HashCounts$Key", "may only read");
+    assertThat(execution.drain().getSegment().getCount()).as("further events").isZero();
+  }
+
   /** As in a sandbox, no execution lives long enough to drain twice with new events. */
   @Test
   void aWorkflowThatIsLoadedAgainAndAgainIsPausedInTime() throws Program.Refused {

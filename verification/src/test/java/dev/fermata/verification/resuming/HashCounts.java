@@ -1,4 +1,4 @@
-package dev.fermata.verification.known;
+package dev.fermata.verification.resuming;
 
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The workflow of {@link OpenCheckpointBugsTest}. */
+/** The workflows of {@link KeyEffectsTest}, and one of {@link UnsavedHistoryTest}. */
 final class HashCounts {
+  record None() {}
+
   record Forks(boolean does) {}
 
   static final class Key {
@@ -35,6 +37,18 @@ final class HashCounts {
     return forks.does()
         ? flow.fork(_ -> keys.iterator().next().hashes).join()
         : keys.iterator().next().hashes;
+  }
+
+  /** It runs for long enough to have a checkpoint taken. */
+  @Workflow
+  static int countsHashesForLong(Flow flow, None none) {
+    var keys = new HashSet<>(List.of(new Key()));
+    var channel = flow.privateChannel(None.class);
+    for (int i = 0; i < 1_500; i++) {
+      flow.put(channel, none);
+      flow.take(channel);
+    }
+    return keys.iterator().next().hashes;
   }
 
   static final class Counting implements Comparator<Integer> {
