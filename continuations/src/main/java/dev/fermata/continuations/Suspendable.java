@@ -41,13 +41,13 @@ public final class Suspendable {
   private final List<Problem> objections;
   private final List<Problem> sharedState;
 
-  private Suspendable(byte[] hash, long fileBytes, Loader loader) {
+  private Suspendable(byte[] hash, long fileBytes, Loader loader, Host host) {
     this.fileBytes = fileBytes;
     this.hash = HexFormat.of().formatHex(hash);
     classes = loader.classes().stream().filter(type -> !type.isSynthetic()).toList();
     waitLocations = loader.waitLocations();
     hostCalls = loader.hostCalls();
-    codec = new Codec(hash, loader.classLoader(), classes, this::entry);
+    codec = new Codec(hash, loader.classLoader(), classes, this::entry, host.storedNames());
     loader.declareConstants(codec);
     objections = loader.objections();
     sharedState = loader.sharedState();
@@ -59,7 +59,7 @@ public final class Suspendable {
    * @throws ProgramRefusedException with every problem that was found
    */
   public static Suspendable load(ClassFiles files, Host host) {
-    return new Suspendable(files.hash(), files.size(), new Loader(files, host));
+    return new Suspendable(files.hash(), files.size(), new Loader(files, host), host);
   }
 
   /**

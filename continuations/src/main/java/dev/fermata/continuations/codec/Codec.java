@@ -11,6 +11,7 @@ import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,9 +43,10 @@ public final class Codec {
       byte[] programHash,
       ClassLoader loader,
       List<Class<?>> classes,
-      Function<Method, Entry> entries) {
+      Function<Method, Entry> entries,
+      Map<String, Class<?>> storedNames) {
     this.programHash = programHash;
-    shapes = new Shapes(loader, classes, entries);
+    shapes = new Shapes(loader, classes, entries, new ClassTable(storedNames));
     constants = new Constants(shapes);
   }
 

@@ -41,12 +41,18 @@ final class Shapes {
           Entries.Live.class);
 
   private final ClassLoader program;
+  private final ClassTable table;
   private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();
   private final Map<Class<?>, Shape> exceptions = new ConcurrentHashMap<>();
   private final Map<String, Shape> byName = new ConcurrentHashMap<>();
 
-  Shapes(ClassLoader program, List<Class<?>> classes, Function<Method, Entry> entries) {
+  Shapes(
+      ClassLoader program,
+      List<Class<?>> classes,
+      Function<Method, Entry> entries,
+      ClassTable table) {
     this.program = program;
+    this.table = table;
     ValueShapes.BY_TYPE.forEach(this::add);
     CollectionShapes.BY_TYPE.forEach(this::add);
     add(Derived.class, CollectionShapes.DERIVED);
@@ -56,7 +62,7 @@ final class Shapes {
         type -> add(type, ObjectShapes.ofFields(type, false).named(type.getSimpleName())));
     add(
         Class.class,
-        Shape.built(Class.class, VALUE, type -> Parts.of(type.getName()), p -> load(p.get(0))));
+        Shape.built(Class.class, VALUE, type -> Parts.of(storedName(type)), p -> load(p.get(0))));
     add(
         Entry.class,
         Shape.built(
@@ -100,6 +106,7 @@ final class Shapes {
     Shape known = byType.get(type);
     if (known == null) {
       known = discover(type);
+      known = known.named(table.storedName(known.name()));
       if (!type.isArray() && type.getPackageName().isEmpty()) {
         known = known.named(NO_PACKAGE + known.name());
       }
@@ -171,7 +178,12 @@ final class Shapes {
     byName.put(shape.name(), shape);
   }
 
-  private Class<?> load(String name) {
+  private String storedName(Class<?> type) {
+    return table.storedName(type.getName());
+  }
+
+  private Class<?> load(String storedName) {
+    var name = table.javaName(storedName);
     Class<?> primitive = Class.forPrimitiveName(name);
     return primitive != null ? primitive : reflect(() -> Class.forName(name, false, program));
   }

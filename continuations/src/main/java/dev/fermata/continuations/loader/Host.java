@@ -2,6 +2,7 @@ package dev.fermata.continuations.loader;
 
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,23 +19,30 @@ import org.jspecify.annotations.Nullable;
  *     reach is loaded. If null, all classes are, and none counts as a library's
  * @param debugging whether a frame keeps even the locals that it will not read again. A debugger
  *     can show none of a frame's variables unless it can read them all
+ * @param storedNames the host's classes by their names in checkpoints, so that they can be renamed
+ *     or moved. A class that is not listed is stored under its Java name
  */
 public record Host(
     ClassLoader classLoader,
     Set<String> packages,
     Predicate<Method> waits,
     @Nullable Class<? extends Annotation> entryPoints,
-    boolean debugging) {
+    boolean debugging,
+    Map<String, Class<?>> storedNames) {
   public Host(ClassLoader classLoader, Set<String> packages, Predicate<Method> waits) {
-    this(classLoader, packages, waits, null, false);
+    this(classLoader, packages, waits, null, false, Map.of());
   }
 
   public Host startingAt(Class<? extends Annotation> annotation) {
-    return new Host(classLoader, packages, waits, annotation, debugging);
+    return new Host(classLoader, packages, waits, annotation, debugging, storedNames);
   }
 
   public Host forDebugging() {
-    return new Host(classLoader, packages, waits, entryPoints, true);
+    return new Host(classLoader, packages, waits, entryPoints, true, storedNames);
+  }
+
+  public Host storing(Map<String, Class<?>> names) {
+    return new Host(classLoader, packages, waits, entryPoints, debugging, names);
   }
 
   /** Whether a program may use the class with this internal name. */

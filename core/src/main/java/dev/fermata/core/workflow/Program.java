@@ -67,7 +67,8 @@ public final class Program {
               Flow.class.getClassLoader(),
               Set.of(Flow.class.getPackageName()),
               method -> method.isAnnotationPresent(Waits.class))
-          .startingAt(Workflow.class);
+          .startingAt(Workflow.class)
+          .storing(StoredNames.ALL);
 
   /** A JAR that cannot be deployed. */
   public static final class Refused extends Exception {
