@@ -5,7 +5,7 @@ Workflows wait with large claims, inputs and arrays, fetch and send large docume
 wake together to put large or many tuples, start large successors and return large results. Meanwhile
 clients poll for those results, read statuses and follow the change feed. Most sizes are close to
 the documented limits, and the sum is several times the heap. In the rush a leader is killed, and
-comes back half a minute later. With --replicas 1, its shards are down for that time.
+comes back half a minute later.
 
 No other node may exit, and every workflow must commit with the right result. Each books one sale,
 so the receipts must name every workflow once, and as many coins must be gone.

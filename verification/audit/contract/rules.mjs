@@ -274,7 +274,6 @@ const IN_TURN = {
     await desk.put('texts', key, { text: 'on two disks' });
     await cluster.kill([emptied, witness]);
     await cluster.wipeDisk(emptied);
-    for (const node of cluster.nodes) node.command.push('--trust-disk-after=2s');
     [behind, emptied].forEach((node) => cluster.reboot(node));
     const isAnswered = async () => (await exchange(behind.http, 'POST', '/v1/reads', { queries: [{ channel: 'texts', key }] })).status === 200;
     assert.ok(!(await soon(isAnswered, 12)));

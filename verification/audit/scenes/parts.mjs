@@ -13,7 +13,7 @@ import { SPRING } from './spring.mjs';
 import { Stage } from './stage.mjs';
 import { TEAMS } from './teams.mjs';
 import { ODDITIES, PEAK, THAWS, TURNS } from './turns.mjs';
-import { LINKS, LONE_VOTERS, LOSSES, MEMBERS, VOTERS, WANDERINGS } from './voters.mjs';
+import { LINKS, LOSSES, MEMBERS, VOTERS, WANDERINGS } from './voters.mjs';
 
 const SCENE_MILLIS = 300_000;
 
@@ -23,7 +23,6 @@ export const SCENES = {
   links: LINKS,
   voters: VOTERS,
   wanderings: WANDERINGS,
-  'lone-voters': LONE_VOTERS,
   members: MEMBERS,
   losses: LOSSES,
   programs: PROGRAMS,

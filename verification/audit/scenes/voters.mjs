@@ -27,7 +27,7 @@ async function expectService(stage, when) {
 }
 
 const urlsOf = (nodes) => nodes.map(({ http }) => http).join();
-const drain = (stage, node, ...words) => fermata('drain', node.id, ...words, '--cluster', urlsOf(stage.present()));
+const drain = (stage, node) => fermata('drain', node.id, '--cluster', urlsOf(stage.present()));
 
 /** Each node must answer a commit, a read and an idle poll of the feed. */
 async function expectEveryNodeToAnswer(stage, name) {
@@ -141,44 +141,6 @@ export const VOTERS = {
 export const WANDERINGS = {
   'U1, U2: faults in any order on three replicas': withLedger([3, 3], wander),
   'U1, U2: faults in any order on five replicas': withLedger([5, 5], wander),
-};
-
-/** The groups of `old` move away after its disk was copied. It returns on that copy, and hears nobody. */
-async function returnAlone(stage, old, ...alsoDrained) {
-  for (const node of [old, ...alsoDrained]) await drain(stage, node);
-  await sleep(2000);
-  await stage.powerOff(old);
-  await stage.spoilDisk(old, 'old');
-  await stage.cutOff(old);
-  stage.revive(old);
-  await sleep(2 * TRAP_MILLIS);
-}
-
-const sequencerOf = async (stage) => stage.nodeOf((await stage.layout()).sequencer.leader);
-
-export const LONE_VOTERS = {
-  "U2: a lone voter's old disk answers nothing after its groups have moved": withLedger([3, 1], async (stage) => {
-    const old = await sequencerOf(stage);
-    await stage.copyDisk(old);
-    await returnAlone(stage, old);
-  }),
-  'U2: nor does one that knows its successor as drained': withLedger([2, 1], async (stage, nodes) => {
-    const old = await sequencerOf(stage);
-    const successor = nodes.find((node) => node !== old);
-    await drain(stage, successor);
-    await sleep(2000);
-    await stage.copyDisk(old);
-    await drain(stage, successor, '--undo');
-    await returnAlone(stage, old);
-  }),
-  "R18: a lone voter's sound disk serves though one of its links is broken": withLedger([3, 1], async (stage, nodes) => {
-    const node = await sequencerOf(stage);
-    const other = nodes.find((each) => each !== node);
-    await stage.powerOff(node);
-    await Promise.all([stage.cluster.drop([node], [other]), stage.cluster.drop([other], [node])]);
-    stage.revive(node);
-    await expectService(stage, 'after a reboot behind one broken link');
-  }),
 };
 
 export const MEMBERS = {

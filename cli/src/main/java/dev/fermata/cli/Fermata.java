@@ -13,6 +13,7 @@ import dev.fermata.cli.cluster.DownCommand;
 import dev.fermata.cli.cluster.DrainCommand;
 import dev.fermata.cli.cluster.GrantCommand;
 import dev.fermata.cli.cluster.InitCommand;
+import dev.fermata.cli.cluster.MarkTokenStoreCommand;
 import dev.fermata.cli.cluster.PreferZonesCommand;
 import dev.fermata.cli.cluster.ReadOnlyCommand;
 import dev.fermata.cli.cluster.ReshardCommand;
@@ -104,6 +105,7 @@ import picocli.CommandLine.ScopeType;
       ReadOnlyCommand.class,
       ReshardCommand.class,
       PreferZonesCommand.class,
+      MarkTokenStoreCommand.class,
       TrustDiskCommand.class,
       BackupCommand.class,
       ArchiveCommand.class,

@@ -212,6 +212,21 @@ public final class Admin {
     return found(Map.of("peers", peers, "replicas", replicas));
   }
 
+  /**
+   * Founds a cluster only if it has a token store, or a single node. The other methods also accept
+   * several nodes without a store, which wait for an operator after a power cut.
+   *
+   * @param shards null for a cluster that adds shards by itself as it grows
+   */
+  public String foundRequiringTokenStore(
+      List<String> peers, @Nullable Integer shards, int replicas) {
+    var order =
+        new HashMap<String, Object>(
+            Map.of("peers", peers, "replicas", replicas, "requireTokenStore", true));
+    order.computeIfAbsent("shards", name -> shards);
+    return found(order);
+  }
+
   /** Founds a cluster that serves nobody until it has been loaded from the backup of this name. */
   public String foundFrom(String origin, List<String> peers, int shards, int replicas) {
     return found(Map.of("peers", peers, "shards", shards, "replicas", replicas, "origin", origin));

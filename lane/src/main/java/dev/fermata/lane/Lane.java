@@ -140,7 +140,6 @@ public final class Lane implements Network.Receiver {
             router,
             logs,
             positions,
-            jobs,
             new ListedRuns(snapshotsOfTriggers, this::clientOfTriggers, loop),
             (start, type, answer, then) ->
                 programLoader.load(
@@ -374,9 +373,7 @@ public final class Lane implements Network.Receiver {
       case PROBE -> localReplicas.onProbe(node, packet);
       case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);
       case REPORT, IMAGE_RESPONSE -> jobs.onAnswer(node, packet);
-      case GOSSIP -> onGossip(node, packet, false);
-      case MEMBER_GOSSIP ->
-          onGossip(node, packet.toBuilder().setGossip(packet.getMemberGossip()).build(), true);
+      case GOSSIP -> onGossip(node, packet);
       default -> {} // Ignores a newer version's packet.
     }
   }
@@ -397,12 +394,12 @@ public final class Lane implements Network.Receiver {
     }
   }
 
-  private void onGossip(String node, Packet packet, boolean relayable) {
+  private void onGossip(String node, Packet packet) {
     if (packet.getGossip().getAnswer()) {
       jobs.onAnswer(node, packet);
     }
     if (membership != null) {
-      membership.onGossip(node, packet, relayable);
+      membership.onGossip(node, packet);
     }
   }
 

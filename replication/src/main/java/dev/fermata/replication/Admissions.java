@@ -155,7 +155,10 @@ final class Admissions {
             || !host.enforces(Rule.ADMISSION_NEEDS_PROVEN_MAJORITY));
   }
 
-  /** A proxy shares its holder's disk, so a majority of disks must have answered as well. */
+  /**
+   * A proxy stands in for proof and not for a disk, so a majority of disks must have answered as
+   * well.
+   */
   private long witnessedRound(Admission admission, FollowerProgress newcomer) {
     var witnessed =
         leadership.byVoter(

@@ -21,8 +21,6 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  * until they are enough to elect it.
  *
  * <p>Invariant: a candidate wins only with a majority's votes, among which the proven voters and
- * their proxies are enough as {@linkplain Quorums witnesses}; or if the vote is unanimous, and its
- * log has the group's {@link LastMove}. Pre-voting is from Ongaro's dissertation on Raft.
+ * their proxies are enough as {@linkplain Quorums witnesses}; or if the vote is unanimous, and the
+ * group is known not to have moved to other members since. Pre-voting is from Ongaro's dissertation
+ * on Raft.
  */
 final class ElectionGuard {
 
@@ -50,8 +49,7 @@ final class ElectionGuard {
   private final Map<String, Envelope> granted = new LinkedHashMap<>();
   private final Set<String> unanswered = new LinkedHashSet<>();
 
-  /** With the start id of each. */
-  private final Map<String, Long> grantingNonVoters = new HashMap<>();
+  private final Map<String, Envelope> grantingNonVoters = new HashMap<>();
 
   /** For each peer, how many campaigns had begun when it last answered one. */
   private final Map<String, Long> heardIn = new HashMap<>();
@@ -274,7 +272,7 @@ final class ElectionGuard {
   /** Sends MicroRaft's answer to a request for a vote or a pre-vote. */
   void answer(String candidate, Envelope request, RaftMessage answer) {
     var envelope = guard.envelopes.answer(request, answer.getTerm()).setFences(log.fences());
-    envelope.addAllProxies(guard.stopTokens.held.proxies());
+
     if (yielding && log.isProven()) {
       envelope.setStanding(Standing.UNPROVEN);
     }
@@ -321,7 +319,7 @@ final class ElectionGuard {
     if (engine.voters().contains(voter)) {
       granted.put(voter, vote);
     } else {
-      grantingNonVoters.put(voter, vote.getStart());
+      grantingNonVoters.put(voter, vote);
     }
     countVotes(vote.hasVote());
   }
@@ -342,11 +340,44 @@ final class ElectionGuard {
     }
   }
 
+  /**
+   * Members that have left could return on old disks, and be unanimous among themselves. The token
+   * store knows whether they are, and without one it usually takes an operator's word.
+   */
   private boolean hasNotMovedSince() {
-    var starts = new HashSet<>(grantingNonVoters.values());
-    starts.add(guard.envelopes.start);
+    if (isTrusted() || !host.enforces(Rule.UNANIMITY_ASKS_FOR_THE_LAST_MOVE)) {
+      return true;
+    }
+    if (host.tokenStore() == null) {
+      return membersThatMayHaveForgotten() <= 1;
+    }
+    var starts = new HashSet<>(Set.of(guard.envelopes.start));
     granted.values().forEach(vote -> starts.add(vote.getStart()));
-    return isTrusted() || guard.lastMove.allows(starts);
+    grantingNonVoters.values().forEach(vote -> starts.add(vote.getStart()));
+    return guard.lastMove.allows(starts);
+  }
+
+  /**
+   * Counts the unproven members that can have voted. It takes two to move a group, so a single one
+   * has not done that behind the backs of the others. This lets a group that is down to two voters
+   * during a rebuild survive the loss of one disk.
+   */
+  private long membersThatMayHaveForgotten() {
+    return unanimityMembers()
+        .filter(member -> !votedAsProven(member) && !hasNeverBeenProven(member))
+        .count();
+  }
+
+  private boolean votedAsProven(String member) {
+    Envelope vote = granted.getOrDefault(member, grantingNonVoters.get(member));
+    return vote == null ? log.isProven() : vote.getStanding() == Standing.PROVEN;
+  }
+
+  /** A learner is promoted only once it is proven, and its admission leaves a fence. */
+  private boolean hasNeverBeenProven(String member) {
+    return engine.members().getLearnersList().contains(member)
+        && log.fenceOf(member) == 0
+        && !guard.owner.trust().isInitialMember(member);
   }
 
   private boolean hasGranted(String voter) {
@@ -378,24 +409,11 @@ final class ElectionGuard {
   /** Those that have granted the request while proven, themselves or by proxy. */
   private Set<String> provenVoters(boolean binding) {
     var proven = new LinkedHashSet<String>();
-    var proxies = new ArrayList<>(guard.stopTokens.held.proxies());
     if (log.isProven()) {
       proven.add(host.self);
     }
-    granted.forEach(
-        (voter, vote) -> {
-          if (vote.getStanding() == Standing.PROVEN) {
-            proven.add(voter);
-            proxies.addAll(vote.getProxiesList());
-          }
-        });
-    Stream.concat(
-            proxies.stream()
-                .filter(
-                    it ->
-                        Collections.frequency(proxies, it)
-                            >= guard.stopTokens.held.holdersNeededBy(it)),
-            guard.stopTokens.stored.voting(binding).stream())
+    granted.keySet().stream().filter(this::votedAsProven).forEach(proven::add);
+    guard.stopTokens.stored.voting(binding).stream()
         .filter(it -> grants(it, binding))
         .map(Proxy::getNode)
         .forEach(proven::add);
@@ -405,7 +423,7 @@ final class ElectionGuard {
   /** A pre-vote ignores the term, or a candidate that is behind the proxy's would never pass it. */
   private boolean grants(Proxy proxy, boolean binding) {
     var own = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
-    return guard.stopTokens.held.counts(proxy)
+    return guard.stopTokens.stored.counts(proxy)
         && (!binding || proxy.getTerm() < log.term())
         && !(LogEnds.isBehind(own, proxy.getLastTerm(), proxy.getLast())
             && host.enforces(Rule.PROXY_COMPARES_LOGS));
@@ -453,15 +471,14 @@ final class ElectionGuard {
     return sound < engine.majority() ? silent : List.of();
   }
 
-  /** The silent voters, if a majority answers, but too few of those are proven. */
-  List<String> votersAwaitedForProof() {
+  /** Whether a majority answers, but too few of those are proven. */
+  boolean lacksOnlyProof() {
     var heard = engine.voters().stream().filter(voter -> !isSilent(voter)).toList();
     long proven =
         heard.stream()
             .filter(voter -> voter.equals(host.self) ? log.isProven() : !inDoubt.contains(voter))
             .count();
-    boolean lacksOnlyProof = heard.size() >= engine.majority() && proven < engine.majority();
-    return lacksOnlyProof ? silentVoters() : List.of();
+    return heard.size() >= engine.majority() && proven < engine.majority();
   }
 
   List<String> silentVoters() {

@@ -1,9 +1,6 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.host.Host;
-import dev.fermata.replication.schema.Proxy;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of another member during one term. Round numbers are the leader's. */
@@ -15,9 +12,6 @@ final class FollowerProgress {
    * @param dueAt when it should have arrived, even over a slow link
    */
   record InFlightAppend(long round, long last, int lastTerm, long dueAt) {}
-
-  /** A holder has spoken for a proxy in this round, and that arrived at this time. */
-  record ProxyAnswer(Proxy proxy, long round, long at) {}
 
   final String name;
 
@@ -43,8 +37,6 @@ final class FollowerProgress {
 
   /** The same for the proxy of a follower that has stopped. */
   long proxyRound;
-
-  private final Map<String, ProxyAnswer> proxyAnswers = new HashMap<>();
 
   /** The latest round after which the follower's disk has finished a write that was asked for. */
   long testedRound;
@@ -96,18 +88,6 @@ final class FollowerProgress {
   void onVerdict(long round) {
     if (inFlightAppend != null && round >= inFlightAppend.round) {
       inFlightAppend = null;
-    }
-  }
-
-  /** Counts a holder's answer for this follower as far as the other holders have given theirs. */
-  void onProxyAnswer(String holder, ProxyAnswer answer, int holdersNeeded) {
-    proxyAnswers.put(holder, answer);
-    var alike = proxyAnswers.values().stream().filter(it -> it.proxy.equals(answer.proxy)).toList();
-    if (alike.size() >= holdersNeeded) {
-      proxyRound =
-          Math.max(proxyRound, alike.stream().mapToLong(ProxyAnswer::round).min().orElseThrow());
-      countedAt =
-          Math.max(countedAt, alike.stream().mapToLong(ProxyAnswer::at).min().orElseThrow());
     }
   }
 

@@ -172,7 +172,7 @@ final class Guard implements Engine.Listener {
     if (retireIfSuperseded() || envelope.hasSuperseded() || incarnations.refuses(from, envelope)) {
       return;
     }
-    stopTokens.held.onHeardFrom(from, envelope.getStart());
+
     log.commandAge.hear(envelope);
     if (envelope.getTestsDisk()) {
       log.testDisk();
@@ -203,7 +203,7 @@ final class Guard implements Engine.Listener {
         elections.holdBack(0);
         engine.deliver(RaftMessages.takeOver(from, term, envelope.getTakeOver()));
       }
-      case TOKEN_STEP -> stopTokens.receive(from, envelope);
+
       case FETCH, CHUNK, DIFF, WANTS_DIFFS_FROM, SUPERSEDED, BODY_NOT_SET -> {}
     }
     handling = Envelope.getDefaultInstance();
@@ -248,13 +248,6 @@ final class Guard implements Engine.Listener {
     return engine.voters().size() >= 5;
   }
 
-  void restoreThirdVoter() {
-    Leadership leading = leadership();
-    if (leading != null) {
-      leading.membershipChanger.restoreThirdVoter();
-    }
-  }
-
   /** A replica that is being filled may be a voter in the old part of the log that it has. */
   boolean knowsItVotes() {
     return log.standing() != Standing.LOST && engine.isVoter() && !toldNonVoter;
@@ -263,7 +256,7 @@ final class Guard implements Engine.Listener {
   boolean isHeldAsLoneVoter() {
     return engine.isLoneVoter()
         && log.standing() == Standing.UNPROVEN
-        && !owner.trust().awaitedIfAlone().isEmpty();
+        && owner.trust().holdsLoneVoter();
   }
 
   @Override
@@ -298,7 +291,7 @@ final class Guard implements Engine.Listener {
   private void accept(String leader, AppendEntriesSuccessResponse success) {
     Envelope.Builder answer = envelopes.answer(handling, success.getTerm());
     answer.setRepairing(owner.isRepairing());
-    stopTokens.held.proxies().forEach(answer::addProxies);
+
     if (!owner.filling().isOver()) {
       answer.setRoomBytes(owner.filling().roomBytes());
     }

@@ -2,7 +2,6 @@ package dev.fermata.replication;
 
 import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.host.Host;
-import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Point;
@@ -90,8 +89,8 @@ final class LastMove {
   /** Whether the votes of these starts may elect this replica. Asks the store if it must. */
   boolean allows(Set<Long> starts) {
     TokenStore store = host.tokenStore();
-    if (store == null || !host.enforces(Rule.UNANIMITY_ASKS_FOR_THE_LAST_MOVE)) {
-      return true;
+    if (store == null) {
+      return false;
     }
     if (readFor.containsAll(starts)) {
       return !isAheadOfTheLog();

@@ -154,9 +154,6 @@ final class Leadership {
     }
     guard.elections.leavers().forEach(leaver -> pingIfQuiet(follower(leaver)));
     guard.wantedAbove = lowestIndexNeeded();
-    if (log.areFencesDurable()) {
-      recordProxies(host.self, guard.stopTokens.held.proxies(), guard.envelopes.round());
-    }
     turnToTheStore();
     boolean lostQuorum =
         guard.quorums.reachedByWitnesses(byVoter(Long.MAX_VALUE, f -> f.countedAt))
@@ -186,9 +183,7 @@ final class Leadership {
             .forEach(
                 it ->
                     guard.stopTokens.stored.askToWitness(
-                        it.name,
-                        admission.round,
-                        (proxy, round) -> recordProxy(StopTokens.STORE, proxy, round)));
+                        it.name, admission.round, this::recordProxy));
       }
     }
     if (voters.stream().anyMatch(voter -> voter.proxyRound > 0 && !up.contains(voter))) {
@@ -265,12 +260,6 @@ final class Leadership {
       follower.storedRound = Math.max(follower.storedRound, round);
     }
     boolean proven = reply.getStanding() == Standing.PROVEN;
-    if (proven
-        && !reply.getFencesUnsynced()
-        && reply.getProxiesCount() > 0
-        && engine.voters().contains(follower.name)) {
-      recordProxies(follower.name, reply.getProxiesList(), round);
-    }
     if (latest) {
       follower.answeredRound = round;
       follower.proven = proven;
@@ -299,16 +288,12 @@ final class Leadership {
     return guard.elections.unanimityMembers().noneMatch(silentMembers()::contains);
   }
 
-  /** Notes that stopped voters have answered this round, through the holder of their tokens. */
-  private void recordProxies(String holder, List<Proxy> proxies, long round) {
-    proxies.forEach(proxy -> recordProxy(holder, proxy, round));
-  }
-
-  private void recordProxy(String holder, Proxy proxy, long round) {
-    if (guard.stopTokens.held.counts(proxy) && proxy.getTerm() <= term) {
-      var answer = new FollowerProgress.ProxyAnswer(proxy, round, host.now());
-      follower(proxy.getNode())
-          .onProxyAnswer(holder, answer, guard.stopTokens.held.holdersNeededBy(proxy));
+  /** Notes that a stopped voter has answered this round, through the token store. */
+  private void recordProxy(Proxy proxy, long round) {
+    if (proxy.getTerm() <= term) {
+      FollowerProgress stopped = follower(proxy.getNode());
+      stopped.proxyRound = Math.max(stopped.proxyRound, round);
+      stopped.countedAt = host.now();
     }
   }
 
@@ -405,13 +390,11 @@ final class Leadership {
     return guard.toldToTakeOverIn == term - 1;
   }
 
-  /**
-   * Where a silent voter will be dropped or left out, that is awaited: only then can the others
-   * reboot.
-   */
+  /** Where a silent voter will be left out, that is awaited: only then can the others reboot. */
   boolean areVotersProvenExcept(List<String> lost) {
-    boolean drops = engine.voters().size() == 3 && host.settings.trustDiskAfterMillis() == 0;
-    List<String> excused = drops ? lost.stream().filter(guard.quorums::isAbsentee).toList() : lost;
+    boolean leavesOut = engine.voters().size() == 3 && host.tokenStore() != null;
+    List<String> excused =
+        leavesOut ? lost.stream().filter(guard.quorums::isAbsentee).toList() : lost;
     return engine.voters().stream()
         .allMatch(
             name -> name.equals(host.self) || excused.contains(name) || follower(name).proven);

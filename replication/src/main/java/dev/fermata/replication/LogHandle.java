@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private final Host host;
   private final int group;
+  private final List<String> initialMembers;
   private final Parser<C> commands;
   private final BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines;
   private final StateHead opened;
@@ -39,12 +41,13 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private @Nullable Replica<C, R> replica;
   private boolean retired;
 
-  private String awaited = "";
+  private boolean holdsLoneVoter;
   private ToLongFunction<Store> keepsAbove = _ -> Long.MAX_VALUE;
 
   LogHandle(
       Host host,
       int group,
+      List<String> initialMembers,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines,
       StateHead opened,
@@ -52,6 +55,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
       Consumer<LogHead> erase) {
     this.host = host;
     this.group = group;
+    this.initialMembers = initialMembers;
     this.commands = commands;
     this.machines = machines;
     this.opened = opened;
@@ -66,13 +70,23 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
         () -> {
           if (!retired) {
             replica =
-                new Replica<>(host, group, recovery, filling, applier, this::applierOn, keepsAbove);
+                new Replica<>(
+                    host,
+                    group,
+                    initialMembers,
+                    recovery,
+                    filling,
+                    applier,
+                    this::applierOn,
+                    keepsAbove);
             // The machine may have retired its group while the log was replayed.
             if (retired) {
               replica.close();
             } else {
               sweep(applier.store);
-              replica.trust().holdLoneVoter(awaited);
+              if (holdsLoneVoter) {
+                replica.trust().holdLoneVoter();
+              }
 
               replica.start();
             }
@@ -219,11 +233,6 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
-  public void dropAbsent(String voter) {
-    changeMembers(membershipChanger -> membershipChanger.dropAbsent(voter));
-  }
-
-  @Override
   public void handOver(String node) {
     changeMembers(membershipChanger -> membershipChanger.handOver(node));
   }
@@ -243,35 +252,9 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
-  public void holdLoneVoter(String whom) {
-    awaited = whom;
-    if (replica != null) {
-      replica.trust().holdLoneVoter(whom);
-    }
-  }
-
-  @Override
-  public boolean isHeldAsLoneVoter() {
-    return replica != null && !retired && replica.isHeldAsLoneVoter();
-  }
-
-  @Override
-  public void releaseLoneVoter(long committedElsewhere) {
-    if (replica != null && isHeldAsLoneVoter()) {
-      replica.trust().releaseLoneVoter(committedElsewhere);
-    }
-  }
-
-  @Override
-  public void distrustLoneVoter(String why) {
-    if (replica != null && isHeldAsLoneVoter()) {
-      replica.trust().distrust(why);
-    }
-  }
-
-  @Override
-  public List<C> heldCommands() {
-    return replica == null ? List.of() : replica.uncommittedCommands();
+  public void holdLoneVoter() {
+    invariant(replica == null, "the replica of group %s has started already", group);
+    holdsLoneVoter = true;
   }
 
   @Override

@@ -45,7 +45,6 @@ final class MembershipChanger {
   private final Engine engine;
   private List<String> target = List.of();
   private long plannedAt;
-  private @Nullable String absent;
 
   /** Whether a voter has been reported as down since survivors were last considered. */
   private boolean missesAVoter;
@@ -53,7 +52,6 @@ final class MembershipChanger {
   private @Nullable String transferTarget;
   private boolean targetTold;
   private long handOverUntil;
-  private long restoringUntil;
 
   /** The round after which members were last pinged before a drop; and below, when that expires. */
   private long checkRound;
@@ -69,38 +67,18 @@ final class MembershipChanger {
 
   void moveTo(List<String> voters) {
     target = List.copyOf(voters);
-    absent = null;
   }
 
-  /**
-   * Allows an absent voter to be dropped, so that the other two can prove each other after a
-   * reboot; or, with a token store, survivors to be named. Does nothing if disks are trusted
-   * without proof, since a reboot then needs no help.
-   */
-  void dropAbsent(String voter) {
-    if (host.settings.trustDiskAfterMillis() == 0) {
-      absent = voter;
+  /** A voter that still answers may have a disk that hangs. A test of that disk silences it. */
+  void noteDown(String voter) {
+    if (!mayNameSurvivors() || !engine.voters().contains(voter) || voter.equals(host.self)) {
+      return;
     }
-    if (engine.isMember(voter) && !voter.equals(host.self) && !isGone(voter)) {
+    if (isGone(voter)) {
+      missesAVoter |= goneVoters().size() == engine.voters().size() - engine.majority();
+    } else {
       leadership.testDiskOf(leadership.follower(voter));
     }
-  }
-
-  /** Naming survivors takes nobody's vote, so it need not wait as long as dropping a voter. */
-  void noteDown(String voter) {
-    missesAVoter |=
-        host.settings.trustDiskAfterMillis() == 0
-            && mayNameSurvivors()
-            && goneVoters().size() == engine.voters().size() - engine.majority()
-            && goneVoters().contains(voter);
-  }
-
-  /**
-   * Makes the third of the target a voter at once, even if it is down, because one of the two is
-   * about to stop. Whichever returns first can then go on with the one that stays.
-   */
-  void restoreThirdVoter() {
-    restoringUntil = host.now() + 3 * host.timings.raft().leaderTimeoutMillis;
   }
 
   void handOver(String node) {
@@ -146,13 +124,7 @@ final class MembershipChanger {
     if (target.isEmpty() || !couldCommit()) {
       return false;
     }
-    Optional<Step> step =
-        restoreVoter()
-            .or(this::dropLearner)
-            .or(this::promote)
-            .or(this::addLearner)
-            .or(this::dropVoter)
-            .or(this::dropAbsentVoter);
+    Optional<Step> step = dropLearner().or(this::promote).or(this::addLearner).or(this::dropVoter);
     if (step.isPresent()) {
       take(step.get());
     } else if (engine.voters().containsAll(target) && !target.contains(host.self)) {
@@ -219,13 +191,12 @@ final class MembershipChanger {
         && (named.getIndex() < leadership.firstIndex || guard.quorums.isNamingJudged())) {
       return nameSurvivors(named.getVotersList());
     }
-    if ((absent == null && !reportedDown) || !mayNameSurvivors()) {
+    if (!reportedDown || !mayNameSurvivors()) {
       return false;
     }
     List<String> gone = goneVoters();
     var left = engine.voters().stream().filter(voter -> !gone.contains(voter)).toList();
     if (left.size() != engine.majority()
-        || !(reportedDown || gone.contains(absent))
         || !haveJustAnswered(left.stream())
         || !nameSurvivors(left)) {
       return false;
@@ -272,25 +243,9 @@ final class MembershipChanger {
   }
 
   private void appendSurvivors(Survivors.Builder naming) {
-    absent = null;
+
     checkExpiresAt = 0;
     engine.append(Entry.newBuilder().setSurvivors(naming.setIndex(guard.log.last() + 1)));
-  }
-
-  private Optional<Step> restoreVoter() {
-    if (host.now() >= restoringUntil
-        || engine.voters().size() != 2
-        || target.size() != 3
-        || !target.containsAll(engine.voters())
-        || !target.containsAll(learners())) {
-      return Optional.empty();
-    }
-    return learners().isEmpty()
-        ? target.stream()
-            .filter(node -> !engine.isMember(node))
-            .findFirst()
-            .map(node -> new Step(node, ADD_LEARNER))
-        : Optional.of(new Step(learners().getFirst(), ADD_OR_PROMOTE_TO_FOLLOWER));
   }
 
   private Optional<Step> dropLearner() {
@@ -316,8 +271,8 @@ final class MembershipChanger {
   }
 
   /**
-   * Whether a learner need not catch up first, as when a dropped voter returns on a proven disk. A
-   * group of two needs two votes either way, and with a third voter it survives a loss.
+   * Whether a learner need not catch up first, because its disk is proven. A group of two needs two
+   * votes either way, and with a third voter it survives a loss.
    */
   private boolean mayVoteAtOnce(String learner) {
     FollowerProgress follower = leadership.follower(learner);
@@ -374,30 +329,6 @@ final class MembershipChanger {
     }
     return someVoterWaits()
         || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
-  }
-
-  /** Serves where there is no token store. Unlike an absentee, the dropped cannot stand in. */
-  private Optional<Step> dropAbsentVoter() {
-    String voter = absent;
-    if (voter == null
-        || host.tokenStore() != null
-        || host.now() < restoringUntil
-        || target.size() != 3
-        || engine.voters().size() != 3
-        || !engine.voters().contains(voter)
-        || voter.equals(host.self)
-        || !isGone(voter)
-        || !keepsMajorityWithout(voter)
-        || !othersHaveJustAnswered(voter)) {
-      return Optional.empty();
-    }
-    LOG.warn(
-        "Group {}: dropping {}, which has stayed away, so that either other voter can reboot. It"
-            + " is taken back when it returns",
-        guard.group,
-        voter);
-    host.count(ReplicaEvent.ABSENT_VOTER_DROPPED);
-    return Optional.of(new Step(voter, REMOVE_MEMBER));
   }
 
   /**

@@ -77,6 +77,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   Replica(
       Host host,
       int group,
+      List<String> initialMembers,
       Recovery recovery,
       Filling filling,
       Applier<C, R> applier,
@@ -95,7 +96,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     sender = new CopySender(host, group, log::fences);
     keptDiffs = new KeptDiffs(host, group);
     copies = new CopyIntake(host, group, state, this::install);
-    trust = new DiskTrust(host, group, log, this::guard, recovery.damage());
+    trust = new DiskTrust(host, group, log, this::guard, initialMembers, recovery.damage());
     guard = new Guard(host, group, log, this);
     trust.onOpened();
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
@@ -115,7 +116,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     } else if (envelope.hasWantsDiffsFrom()) {
       keptDiffs.onRequest(from, envelope.getWantsDiffsFrom());
     } else if (leftToken) {
-      guard.stopTokens.onAnswerToStop(from, envelope);
+      // Ignored. The token says that this disk has all that it will ever acknowledge.
     } else if (envelope.hasChunk() && copies.source() != null) {
       copies.onChunk(from, envelope, guard.incarnations);
     } else if (envelope.hasDiff()) {
@@ -234,20 +235,6 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   boolean isLoneVoter() {
     return guard.engine.isLoneVoter();
-  }
-
-  boolean isHeldAsLoneVoter() {
-    return !stopped && state.canLead() && guard.isHeldAsLoneVoter();
-  }
-
-  List<C> uncommittedCommands() {
-    return log
-        .recent()
-        .from(state.committed().index() + 1, Integer.MAX_VALUE, Integer.MAX_VALUE)
-        .stream()
-        .flatMap(entry -> entry.getCommandsList().stream())
-        .map(state.applier()::parse)
-        .toList();
   }
 
   /** A token that is being redeemed may be spent already, so its answer is awaited first. */

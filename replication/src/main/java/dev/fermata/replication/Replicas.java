@@ -10,6 +10,7 @@ import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.TokenStoreSetup;
 import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,6 +120,17 @@ public final class Replicas implements Logs {
   }
 
   @Override
+  public boolean hasAcknowledgedNothing(int group) {
+    Mark latest = host.disk.mark(group);
+    return latest == null || latest.equals(host.disk.mark(BOOT_MARK));
+  }
+
+  @Override
+  public @Nullable TokenStoreSetup tokenStore() {
+    return host.tokenStore();
+  }
+
+  @Override
   public <C extends MessageLite, R> Log<C, R> open(
       int group,
       List<String> initialMembers,
@@ -137,9 +150,23 @@ public final class Replicas implements Logs {
     StateHead state = saved == null ? StateStore.genesis(host, initialMembers) : saved;
     boolean initialMember = bootstrap && !erased && initialMembers.contains(host.self);
 
+    Mark booted = host.disk.mark(BOOT_MARK);
+    if (initialMember && log == null && booted != null) {
+      // The log's first write inherits this mark, so a crash before the next one costs no proof.
+      host.disk.mark(group, booted);
+    }
+
     var recovery = new Recovery(host, group, state, log, initialMember);
     var handle =
-        new LogHandle<>(host, group, commands, machines, state, recovery, it -> erase(group, it));
+        new LogHandle<>(
+            host,
+            group,
+            initialMembers,
+            commands,
+            machines,
+            state,
+            recovery,
+            it -> erase(group, it));
     groups.put(group, handle);
     handle.start();
     return handle;

@@ -1,6 +1,7 @@
 package dev.fermata.replication;
 
 import dev.fermata.replication.host.Host;
+import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.schema.Proxy;
@@ -17,11 +18,12 @@ import java.util.function.UnaryOperator;
 
 /**
  * Asks the token store to vote, or to witness an admission, for voters whose stop tokens it keeps.
- * The store runs no code, so the asker writes each promise beside the token itself. Only a replica
- * that lacks witnesses asks.
+ * The store is then that voter's <em>proxy</em>. It runs no code, so the asker writes each promise
+ * beside the token itself. Only a replica that lacks witnesses asks.
  *
  * <p>Invariant: a promise counts only once it is in the store beside a valid token, so that whoever
- * redeems that token takes it over. Like {@linkplain HeldTokens any proxy}, these commit nothing.
+ * redeems that token takes it over. A proxy does only what the stopped replica could have done
+ * itself, and commits nothing.
  */
 final class StoredProxies {
   /**
@@ -107,7 +109,7 @@ final class StoredProxies {
    */
   void askToWitness(String voter, long round, ObjLongConsumer<Proxy> follows) {
     Answer answer = known.get(voter);
-    if (answer == null || !guard.stopTokens.held.counts(answer.stored.getProxy())) {
+    if (answer == null || !counts(answer.stored.getProxy())) {
       lookFor(voter);
     } else if (answer.stored.getTerm() <= log.term()) {
       long answered = answer.stored.getTerm() == log.term() ? answer.round : 0;
@@ -116,6 +118,18 @@ final class StoredProxies {
         askForPromise(voter);
       }
     }
+  }
+
+  /**
+   * Whether this replica, as a candidate or a leader, counts a proxy. It does not while the members
+   * change: its lead could admit nobody, and would prevent a unanimous vote.
+   */
+  boolean counts(Proxy proxy) {
+    String node = proxy.getNode();
+    return !node.equals(host.self)
+        && guard.engine.voters().contains(node)
+        && (proxy.getIncarnation() >= log.fenceOf(node) || !host.enforces(Rule.PROXY_IS_FENCED))
+        && guard.engine.areMembersCommitted();
   }
 
   private void lookFor(String voter) {

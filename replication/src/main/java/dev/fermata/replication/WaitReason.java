@@ -1,7 +1,5 @@
 package dev.fermata.replication;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
@@ -9,6 +7,12 @@ import java.util.List;
 
 /** Says why a running replica cannot serve yet, in words for an operator. */
 final class WaitReason {
+  private static final String IF_STORE_IS_GONE =
+      "If the store is gone for good, start all nodes with a new one that you have marked";
+
+  private static final String WITHOUT_A_STORE =
+      "There is no token store to ask, so an operator must decide. Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
+
   private WaitReason() {}
 
   /**
@@ -27,8 +31,8 @@ final class WaitReason {
     if (leader == null
         && !guard.lastMove.trouble().isEmpty()
         && guard.elections.silentVoters().isEmpty()) {
-      return "all replicas are up, and the token store must say whether the group has moved since (%s). If the store is gone for good, start all nodes without --token-store"
-          .formatted(guard.lastMove.trouble());
+      return "all replicas are up, and the token store must say whether the group has moved since (%s). %s"
+          .formatted(guard.lastMove.trouble(), IF_STORE_IS_GONE);
     }
     if (guard.log.isProven()) {
       if (leader == null) {
@@ -40,11 +44,13 @@ final class WaitReason {
       return guard.hasCaughtUp ? "" : "catching up with " + leader;
     }
     StopToken token = guard.log.ownToken();
-    if (token != null && guard.owner.trust().awaitsKeeper()) {
-      return keeperOfTrustedDisk(keepersOf(guard, token));
+    if (token != null && guard.owner.trust().awaitsStore()) {
+      return "its disk is trusted, but the token store must give up its token. " + IF_STORE_IS_GONE;
     }
-    if (token != null && guard.stopTokens.mayBeRedeemed()) {
-      return keeper(guard, token)
+    if (guard.stopTokens.mayBeRedeemed() && guard.host.tokenStore() != null) {
+      String trouble = guard.stopTokens.storeTrouble();
+      return "it stopped cleanly; waiting for the token store"
+          + (trouble.isEmpty() ? "" : " (" + trouble + ")")
           + (guard.admitsByMajority()
               ? ", or for a proven majority of the other replicas, or all of them"
               : ", or for all the other replicas")
@@ -53,43 +59,20 @@ final class WaitReason {
     String doubt =
         token == null
             ? doubt(guard.log.standing(), damage)
-            : "the token that it left at its stop is no longer valid, so its disk may be an old copy";
+            : "the token that it left at its stop cannot be redeemed, so its disk may be an old copy";
     if (leader != null) {
       return "%s; catching up with %s, which must also hear from %s%s"
           .formatted(doubt, leader, neededForAdmission(guard), unheard(guard));
     }
     if (guard.isHeldAsLoneVoter()) {
-      return "%s, from before the group moved; waiting to hear from %s, or for 'fermata unsafe-trust-disk'"
-          .formatted(doubt, guard.owner.trust().awaitedIfAlone());
+      return doubt
+          + ", and there is no other replica to ask. If this is the very disk that it last ran on, run 'fermata unsafe-trust-disk'";
     }
     if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
       return doubt
           + ", and there is no other replica; restore its data folder, or run 'fermata unsafe-trust-disk' to go on with what it has";
     }
     return doubt + "; " + election(guard);
-  }
-
-  private static String keepersOf(Guard guard, StopToken token) {
-    return String.join(token.getMarked() ? " or " : " and ", guard.stopTokens.awaitedKeepers());
-  }
-
-  private static String keeper(Guard guard, StopToken token) {
-    if (token.getNode().equals(StopTokens.STORE)) {
-      String trouble = guard.stopTokens.storeTrouble();
-      return "it stopped cleanly; waiting for the token store"
-          + (trouble.isEmpty() ? "" : " (" + trouble + ")");
-    }
-    return guard.stopTokens.awaitedKeepers().stream()
-        .map(
-            it ->
-                it
-                    + ", which holds its token"
-                    + (guard.stopTokens.waits(it) ? " and must first redeem its own" : ""))
-        .collect(
-            joining(
-                token.getMarked() ? ", or for " : ", and for ",
-                "it stopped while a voter was down; waiting for ",
-                ""));
   }
 
   private static String neededForAdmission(Guard guard) {
@@ -109,13 +92,6 @@ final class WaitReason {
             .formatted(String.join(", ", others));
   }
 
-  private static String keeperOfTrustedDisk(String keeper) {
-    return keeper.equals(StopTokens.STORE)
-        ? "its disk is trusted, but the token store must give up its token. If the store is gone for good, start all nodes without --token-store"
-        : "its disk is trusted, but %s must give up its token, and must count for that. If nodes are gone for good, start blank ones under their ids"
-            .formatted(keeper);
-  }
-
   private static String doubt(Standing standing, String damage) {
     if (!damage.isEmpty()) {
       return damage;
@@ -132,12 +108,22 @@ final class WaitReason {
     if (guard.elections.isMostlyLost()) {
       return "most replicas have lost data; restore their disks, or run 'fermata unsafe-trust-disk' on the best one left";
     }
+    boolean lacksProof = guard.elections.lacksOnlyProof();
+    List<String> awaited = lacksProof ? guard.elections.silentVoters() : List.of();
+    if (lacksProof && guard.host.tokenStore() == null) {
+      return "a majority is up, but too few can prove that their disks are current"
+          + (awaited.isEmpty()
+              ? ". "
+              : "; no vote yet from %s. First bring each back, or start a blank node under the id of one that is gone for good. "
+                  .formatted(String.join(", ", awaited)))
+          + WITHOUT_A_STORE;
+    }
     if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
-      return "the group has dropped a voter that stayed away, and needs both of %s. If one is gone for good, start a blank node under its id"
+      return "the group was replacing a voter, and needs both of %s. If one is gone for good, start a blank node under its id"
           .formatted(String.join(" and ", guard.engine.voters()));
     }
     List<String> survivors = guard.quorums.survivors().getVotersList();
-    List<String> awaited = guard.elections.votersAwaitedForProof();
+
     List<String> silent =
         guard.elections.silentVoters().stream().filter(survivors::contains).toList();
     if (guard.quorums.isNamingUpheld() && survivors.size() - silent.size() < 2) {

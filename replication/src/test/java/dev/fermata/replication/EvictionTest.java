@@ -9,7 +9,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority is stopped cleanly, and only some return, on machines without their marks. */
 class EvictionTest {
@@ -63,10 +62,9 @@ class EvictionTest {
 
   @ParameterizedTest
   @CsvSource({"A,A", "A,C", "B,B", "B,C"})
-  void aDroppedVoterIsTakenBackBeforeAnotherStops(String stopping, String returning) {
+  void eitherMayReturnAfterOneOfTwoSurvivorsHasStoppedToo(String stopping, String returning) {
     s.stopCleanly(s.c);
-    s.dropAbsent(s.a, s.c);
-    assertThat(s.a.report().voters()).hasSize(2);
+    s.noteDown(s.a, s.c);
     s.stopCleanly(s.server(stopping));
     bringBack(returning);
     assertThat(s.writeOn("ABC")).isTrue();
@@ -83,7 +81,7 @@ class EvictionTest {
   @ParameterizedTest
   @CsvSource({"3,AB", "3,AC", "3,BC", "5,ABC", "5,CDE"})
   void withAStoreAnyMajorityGoesOnAfterAllHaveStopped(int size, String majority) {
-    s = Script.withStore(size);
+    s = new Script(size, Settings.TINY);
     s.keepWriting(10);
     s.servers.forEach(server -> server.stopCleanly(MemoryDisk::crash));
     s.runFor(4000);
@@ -96,18 +94,10 @@ class EvictionTest {
     assertThat(s.writeOn(other)).as("after they stopped in turn").isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void thatIncludesAVoterThatHadBeenDropped(boolean onlyLeftOut) {
-    s = Script.withStore(3);
+  @Test
+  void thatIncludesAVoterThatHadBeenLeftOut() {
     s.stopCleanly(s.c);
-    s.store.reachable = onlyLeftOut;
-    if (!onlyLeftOut) {
-      s.a.hashMachine.log.moveTo(Script.names("AB")); // As it was dropped before the store was set.
-    }
-    s.dropAbsent(s.a, s.c);
-    assertThat(s.a.report().voters()).hasSize(onlyLeftOut ? 3 : 2);
-    s.store.reachable = true;
+    s.noteDown(s.a, s.c);
     s.a.stopCleanly(MemoryDisk::crash);
     s.stopCleanly(s.b);
     s.runFor(3000);
@@ -115,10 +105,43 @@ class EvictionTest {
     assertThat(s.writeOn("BC")).isTrue();
   }
 
+  /** The failed request reaches the store after a second attempt has left its token there. */
+  @Test
+  void anAttemptThatWasGivenUpDoesNotReplaceALaterToken() {
+    s.c.stop(MemoryDisk::wipe);
+    s.store.lateRequests = 1;
+    s.stopCleanly(s.b);
+    s.runFor(10_000);
+
+    bringBack("B");
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  @Test
+  void aStoreNeedsNoRightToList() {
+    s.store.hidesAbsence = true;
+    bringBack("ABC");
+    assertThat(s.writeOn("ABC")).as("after a power cut of all").isTrue();
+
+    stopInTurn("ABC");
+    bringBack("AB");
+    assertThat(s.writeOn("AB")).as("after all were evicted").isTrue();
+  }
+
+  @Test
+  void aStopLeavesNoTokenInABareMountPoint() {
+    s.c.stop(MemoryDisk::wipe);
+    s.store.mounted = false;
+    s.stopCleanly(s.b);
+    s.store.mounted = true;
+
+    s.b.start(false);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"C,B,20", "A,B,20", "B,A,20", "C,B,900", "A,C,900"})
   void theStoreSpeaksForOneThatHasStopped(String crashing, String stopping, int delayMillis) {
-    s = Script.withStore(3);
     s.keepWriting(10);
     s.store.maxDelayMillis = delayMillis;
     s.server(crashing).stop(MemoryDisk::cutPower);
@@ -131,7 +154,7 @@ class EvictionTest {
   @ParameterizedTest
   @CsvSource({"3,C,AB", "5,DE,ABC"})
   void itAlsoDoesThroughLaterPowerCutsAndLostDisks(int size, String stopping, String staying) {
-    s = Script.withStore(size);
+    s = new Script(size, Settings.TINY);
     stopInTurn(stopping);
     for (String name : Script.names(staying)) {
       s.server(name).restart(MemoryDisk::cutPower);
@@ -143,7 +166,6 @@ class EvictionTest {
 
   @Test
   void itElectsNobodyWhoLacksWhatTheStoppedOneHad() {
-    s = Script.withStore(3);
     s.connect("AB");
     assertThat(s.write(s.a)).isTrue();
     s.b.stop(MemoryDisk::wipe);
@@ -158,7 +180,6 @@ class EvictionTest {
 
   @Test
   void itsVoteEndsWithTheToken() {
-    s = Script.withStore(3);
     s.stopCleanly(s.b);
     s.c.restart(MemoryDisk::cutPower);
     assertThat(s.writeOn("AC")).isTrue();
@@ -173,7 +194,6 @@ class EvictionTest {
 
   @Test
   void aTokenInTheStoreProvesOnlyOneStart() {
-    s = Script.withStore(3);
     s.connect("AB");
     s.stopCleanly(s.b);
     Image stopped = s.b.disk.image();
@@ -192,7 +212,6 @@ class EvictionTest {
 
   @Test
   void aRedemptionWhoseAnswerIsLostIsRepeated() {
-    s = Script.withStore(3);
     stopInTurn("ABC");
     s.store.losesAnswers = true;
     bringBack("AB");
@@ -204,7 +223,6 @@ class EvictionTest {
 
   @Test
   void peersDoWhatAStoreThatIsAwayCannot() {
-    s = Script.withStore(3);
     stopInTurn("ABC");
     s.store.reachable = false;
     bringBack("ABC");
@@ -214,8 +232,8 @@ class EvictionTest {
 
     s.store.tellsOfMoves = false;
     stopInTurn("CB");
-    bringBack("C");
-    assertThat(s.writeOn("AC")).isTrue();
+    s.c.start(false);
+    assertThat(s.writeOn("AC")).as("with the mark that its stop has kept").isTrue();
   }
 
   private void stopInTurn(String names) {

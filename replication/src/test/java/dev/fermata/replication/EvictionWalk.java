@@ -20,7 +20,7 @@ final class EvictionWalk extends World {
 
   private final Map<Server, List<Image>> images = new HashMap<>();
   private final Map<Server, List<MemoryDisk>> oldMachines = new HashMap<>();
-  private final boolean dropsAbsent = random.nextInt(3) > 0;
+  private final boolean reportsAbsent = random.nextInt(3) > 0;
 
   /** These reach only each other. */
   private final Set<Server> cutOff = new LinkedHashSet<>();
@@ -28,7 +28,7 @@ final class EvictionWalk extends World {
   /** The minority whose disks may be out of date. */
   private final Set<Server> suspects = new LinkedHashSet<>();
 
-  /** Gets all messages but those with entries, so it can hold a token while it lags. */
+  /** Gets all messages but those with entries, so it can vote while it lags. */
   private Server starved;
 
   private final List<String> target = new ArrayList<>(initialMembers);
@@ -152,6 +152,9 @@ final class EvictionWalk extends World {
     if (healed && awaitsTheLastMove()) {
       store.tellsOfMoves = true;
     }
+    if (healed) {
+      trustWhenAsked(server -> !suspects.contains(server));
+    }
     suspects.removeIf(server -> server.isProven() && !server.isSuperseded());
     leaders().forEach(leader -> leader.loop.soon(() -> request(leader)));
   }
@@ -162,8 +165,8 @@ final class EvictionWalk extends World {
     }
     leader.hashMachine.log.moveTo(List.copyOf(target));
     for (Server other : servers) {
-      if (dropsAbsent && !(other.isUp() && areLinked(leader, other))) {
-        leader.hashMachine.log.dropAbsent(other.name);
+      if (reportsAbsent && !(other.isUp() && areLinked(leader, other))) {
+        leader.hashMachine.log.noteDown(other.name);
       }
     }
     leader.hashMachine.write(random.nextInt(60), 8);
@@ -178,10 +181,6 @@ final class EvictionWalk extends World {
         && entries.stream().anyMatch(entry -> entry.hasMembers() || entry.hasSurvivors())) {
       cutsAtNextChange = false;
       cutAnew();
-    }
-    if (envelope.hasTokenStep() && random.nextInt(30) == 0) {
-      images.get(from).add(from.disk.image());
-      scheduler.after(random.nextInt(20_000), deliver);
     }
     if (areLinked(from, to) && (to != starved || entries.isEmpty())) {
       scheduler.afterMicros(100 + random.nextInt(2000), deliver);

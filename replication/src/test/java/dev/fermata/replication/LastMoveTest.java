@@ -10,14 +10,13 @@ import org.junit.jupiter.api.Test;
 
 /** The token store knows of a group's last move, which old disks do not. */
 class LastMoveTest {
-  private final Script s = new Script(3, Settings.TINY);
+  private Script s = new Script(3, Settings.TINY);
 
   static void formerMembersReturnOnOldDisks(Script s) {
     formerMembersReturnOnOldDisks(s, true);
   }
 
   private static void formerMembersReturnOnOldDisks(Script s, boolean theyReachTheStore) {
-    s.addStore();
     var first = List.of(s.a, s.b, s.c);
     var old = first.stream().map(server -> server.disk.image()).toList();
     var ended = moveToAde(s);
@@ -25,7 +24,9 @@ class LastMoveTest {
     assertThat(s.write(s.a)).isTrue();
 
     s.connect("ABC");
-    s.store.reachable = theyReachTheStore;
+    if (!theyReachTheStore) {
+      s.store.reachable = false;
+    }
     first.forEach(server -> server.stop(MemoryDisk::crash));
     s.runFor(10);
     first.forEach(server -> server.replaceMachine(old.get(first.indexOf(server))));
@@ -60,8 +61,15 @@ class LastMoveTest {
   }
 
   @Test
+  void andIfThereIsNoStore() {
+    s = Script.withoutStore(3);
+    formerMembersReturnOnOldDisks(s);
+    assertThat(s.failures).isEmpty();
+    assertThat(reasons()).contains("no token store", "fermata unsafe-trust-disk");
+  }
+
+  @Test
   void aMoveEndsOnlyOnceTheStoreHasIt() {
-    s.addStore();
     s.store.reachable = false;
     var ended = moveToAde(s);
     assertThat(s.writeOn("ADE")).isTrue();
@@ -73,7 +81,6 @@ class LastMoveTest {
 
   @Test
   void afterAPowerCutOfAllTheGroupWaitsForTheStoreAndSaysSo() {
-    s.addStore();
     s.store.reachable = false;
     cutPowerOf("ABC");
     assertThat(s.writeOn("ABC")).isFalse();
@@ -85,7 +92,6 @@ class LastMoveTest {
 
   @Test
   void aStoreMayBeSlowerThanAnElection() {
-    s.addStore();
     s.runUntil(moveToAde(s)::get, 1000);
     s.store.maxDelayMillis = 6000;
     for (int cuts = 0; cuts < 5; cuts++) {
@@ -118,10 +124,9 @@ class LastMoveTest {
   /** A pair would need the store too, so a drop would only keep the third from standing in. */
   @Test
   void noVoterIsDroppedWhileTheStoreIsAway() {
-    s.addStore();
     s.store.reachable = false;
     s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
+    s.noteDown(s.a, s.c);
     cutPowerOf("B");
     s.c.start(false);
     assertThat(s.writeOn("ABC")).isTrue();

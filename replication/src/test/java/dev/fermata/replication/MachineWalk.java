@@ -21,7 +21,7 @@ final class MachineWalk extends World {
 
   private final Map<Server, List<Image>> images = new HashMap<>();
   private final Map<Server, List<MemoryDisk>> oldMachines = new HashMap<>();
-  private final boolean dropsAbsent = random.nextBoolean();
+  private final boolean reportsAbsent = random.nextBoolean();
   private Server cutOff;
 
   /** The one node whose disk may be out of date. */
@@ -32,6 +32,7 @@ final class MachineWalk extends World {
 
   MachineWalk(long seed, Settings settings) {
     super(seed, 3, 0, settings);
+    store = seed % 3 == 0 ? null : new SlowStore(this);
   }
 
   Set<String> run() {
@@ -103,14 +104,17 @@ final class MachineWalk extends World {
     if (suspect != null && suspect.isProven() && !suspect.isSuperseded()) {
       suspect = null;
     }
+    if (healed) {
+      trustWhenAsked(server -> server != suspect);
+    }
     leaders().forEach(leader -> leader.loop.soon(() -> request(leader)));
   }
 
   private void request(Server leader) {
     if (leader.leads()) {
       leader.hashMachine.log.moveTo(initialMembers);
-      if (dropsAbsent && cutOff != null) {
-        leader.hashMachine.log.dropAbsent(cutOff.name);
+      if (reportsAbsent && cutOff != null) {
+        leader.hashMachine.log.noteDown(cutOff.name);
       }
       leader.hashMachine.write(random.nextInt(60), 8);
       leader.hashMachine.read();
@@ -124,9 +128,6 @@ final class MachineWalk extends World {
         && envelope.getAppend().getEntriesList().stream().anyMatch(Entry::hasMembers)) {
       cutsOffNextChange = false;
       cutOff = from;
-    }
-    if (envelope.hasTokenStep() && random.nextInt(3) == 0) {
-      images.get(from).add(from.disk.image());
     }
     if (from != cutOff && to != cutOff) {
       scheduler.afterMicros(100 + random.nextInt(2000), deliver);

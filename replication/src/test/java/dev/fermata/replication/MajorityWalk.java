@@ -25,7 +25,7 @@ final class MajorityWalk extends World {
   /** The machine that each node's volume was on before, which has not rebooted since. */
   private final Map<Server, MemoryDisk> earlierMachines = new HashMap<>();
 
-  private boolean dropsAbsent;
+  private boolean reportsAbsent;
 
   MajorityWalk(long seed, int size, Settings settings) {
     super(seed, size, 1, settings);
@@ -42,7 +42,7 @@ final class MajorityWalk extends World {
       trace("step " + choice);
       switch (choice) {
         case 0, 1 -> restart(some(sound().size()));
-        case 2, 3 -> evict(some(store == null ? 1 : sound().size()));
+        case 2, 3 -> evictAsManyAsMayBe();
         case 4 -> cutPowerDuringAStop();
         default -> giveUpOnTheGone();
       }
@@ -69,6 +69,15 @@ final class MajorityWalk extends World {
     for (Server server : chosen) {
       server.start(false);
       runFor(random.nextInt(1500));
+    }
+  }
+
+  /** Without a token store, an evicted node is admitted by a majority of the others. */
+  private void evictAsManyAsMayBe() {
+    if (store != null) {
+      evict(some(sound().size()));
+    } else if (sound().size() - 1 > target.size() / 2) {
+      evict(some(1));
     }
   }
 
@@ -101,7 +110,7 @@ final class MajorityWalk extends World {
 
   /** The spare takes the place of one, or the group goes on without them. */
   private void giveUpOnTheGone() {
-    dropsAbsent = true;
+    reportsAbsent = true;
     if (random.nextBoolean()) {
       Collections.replaceAll(target, gone.getFirst().name, servers.getLast().name);
     }
@@ -159,9 +168,9 @@ final class MajorityWalk extends World {
     if (leader.leads()) {
       leader.hashMachine.log.moveTo(target);
       gone.stream()
-          .filter(it -> dropsAbsent && leader.report().voters().contains(it.name))
+          .filter(it -> reportsAbsent && leader.report().voters().contains(it.name))
           .limit(1)
-          .forEach(it -> leader.hashMachine.log.dropAbsent(it.name));
+          .forEach(it -> leader.hashMachine.log.noteDown(it.name));
       leader.hashMachine.write(random.nextInt(60), 8);
     }
   }

@@ -36,6 +36,7 @@ final class MembershipFaults extends World {
   MembershipFaults(long seed, int size, Settings settings) {
     super(seed, size, 2, settings);
     savesAlike = seed % 2 == 0;
+    store = new SlowStore(this);
   }
 
   Set<String> run() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
-import dev.fermata.replication.memory.MemoryDisk.Image;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -111,7 +110,8 @@ class RebootTest {
   }
 
   @Test
-  void aStopWithAllUpKeepsTheMark() {
+  void aStopWithoutAStoreKeepsTheMark() {
+    s = Script.withoutStore(3);
     s.stopCleanly(s.b);
     s.a.stop(MemoryDisk::crash);
     s.b.start(false);
@@ -126,25 +126,11 @@ class RebootTest {
     assertThat(s.writeOn("AC")).isTrue();
   }
 
-  @Test
-  void aTokenWhoseHolderHasRebootedWaitsForAll() {
-    s.c.stop(MemoryDisk::crash);
-    s.stopCleanly(s.b);
-    s.a.restart(MemoryDisk::cutPower);
-    s.b.start(false);
-    assertThat(s.writeOn("AB")).isFalse();
-    assertThat(s.b.report().waitingFor())
-        .contains("token that it left at its stop is no longer valid", "no vote yet from C");
-
-    s.c.start(false);
-    s.expectWhole("ABC");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"A", "B", "AB"})
-  void aPowerCutNeedsNoOperatorOnceTheAbsentVoterIsDropped(String names) {
+  void aPowerCutNeedsNoOperatorOnceTheSurvivorsAreNamed(String names) {
     s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
+    s.noteDown(s.a, s.c);
     Script.names(names).forEach(name -> s.server(name).restart(MemoryDisk::cutPower));
     assertThat(s.writeOn("AB")).isTrue();
 
@@ -154,137 +140,10 @@ class RebootTest {
   }
 
   @Test
-  void aDroppedVoterCannotStandInUntilItIsTakenBack() {
-    s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
-    s.b.stop(MemoryDisk::crash);
-    s.c.start(false);
-    s.keepMovingTo("ABC");
-    assertThat(s.writeOn("AC")).isFalse();
-    assertThat(s.a.report().waitingFor()).contains("needs both of A and B");
-
-    s.b.replaceMachine(Image.EMPTY);
-    s.expectWhole("ABC");
-  }
-
-  /** C's copy takes six seconds. */
-  @ParameterizedTest
-  @ValueSource(strings = {"A", "B"})
-  void aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp(String lost) {
-    s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
-    for (int key = 100; key < 200; key++) {
-      s.a.hashMachine.write(key, 4000);
-    }
-    s.runFor(3000);
-    s.keepMovingTo("ABC");
-    s.c.start(false);
-    s.runFor(300);
-
-    s.server(lost).stop(MemoryDisk::wipe);
-    s.runFor(10_000);
-    assertThat(s.writeOn("ABC")).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"A", "B"})
-  void aCleanStopNeedsNoOperatorIfTheOneThatIsDownHasJustBecomeALearner(String name) {
-    s.c.stop(MemoryDisk::wipe);
-    s.dropAbsent(s.a, s.c);
-    for (int key = 100; key < 200; key++) {
-      s.a.hashMachine.write(key, 4000);
-    }
-    s.runFor(3000);
-    s.keepMovingTo("ABC");
-    s.c.start(false);
-    s.runFor(1000);
-    s.c.stop(MemoryDisk::cutPower);
-    assertThat(s.a.report().learners()).containsExactly("C");
-
-    s.stopCleanly(s.server(name));
-    s.server(name).restart(MemoryDisk::cutPower);
-    assertThat(s.writeOn("AB")).isTrue();
-  }
-
-  /**
-   * The other two would admit it without the learner, so a token would only tie it to its holder.
-   */
-  @Test
-  void aStopWithThreeVotersUpKeepsTheMarkThoughALearnerIsDown() {
-    for (int key = 100; key < 200; key++) {
-      s.a.hashMachine.write(key, 4000);
-    }
-    s.runFor(3000);
-    s.d.stop(MemoryDisk::wipe);
-    s.d.holdsGroup = true;
-    s.d.start(false);
-    s.a.hashMachine.log.moveTo(Script.names("ABD"));
-    s.runFor(1000);
-    s.d.stop(MemoryDisk::wipe);
-    assertThat(s.a.report().learners()).containsExactly("D");
-
-    s.stopCleanly(s.b);
-    s.a.stop(MemoryDisk::crash);
-    s.b.start(false);
-    assertThat(s.writeOn("BC")).isTrue();
-  }
-
-  @Test
-  void oneOnABlankDiskIsNot() {
-    s.c.stop(MemoryDisk::wipe);
-    s.dropAbsent(s.a, s.c);
-    for (int key = 100; key < 200; key++) {
-      s.a.hashMachine.write(key, 4000);
-    }
-    s.runFor(3000);
-    s.keepMovingTo("ABC");
-    s.c.start(false);
-    s.runFor(1000);
-
-    assertThat(s.c.isProven()).isFalse();
-    assertThat(s.a.report().voters()).containsExactlyInAnyOrder("A", "B");
-  }
-
-  @Test
-  void aVoterThatLeavesAgainBeforeItsPromotionIsNotWaitedFor() {
-    s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
-    s.c.restart(MemoryDisk::cutPower);
-    assertThat(s.runUntil(() -> !s.a.report().learners().isEmpty(), 3000)).isTrue();
-    s.c.stop(MemoryDisk::crash);
-    s.runFor(10_000);
-    s.b.restart(MemoryDisk::cutPower);
-    assertThat(s.writeOn("AB")).isTrue();
-  }
-
-  @Test
-  void aPowerCutSoonAfterADeathWaitsByDefault() {
+  void aPowerCutBeforeTheSurvivorsAreNamedWaits() {
     s.c.stop(MemoryDisk::crash);
     s.b.restart(MemoryDisk::cutPower);
     s.runFor(600_000);
-    assertThat(s.writeOn("AB")).isFalse();
-  }
-
-  @Test
-  void anOperatorCanChooseToTrustAnUndamagedDisk() {
-    s = new Script(3, Settings.TINY.withTrustDiskAfter(10_000));
-    s.c.stop(MemoryDisk::crash);
-    s.b.restart(MemoryDisk::cutPower);
-    assertThat(s.writeOn("AB")).as("after 8 s").isFalse();
-    assertThat(s.writeOn("AB")).as("after 16 s").isTrue();
-
-    s.b.replaceMachine(Image.EMPTY);
-    s.runFor(60_000);
-    assertThat(s.writeOn("AB")).as("with an empty disk").isFalse();
-  }
-
-  @Test
-  void aDiskWhoseLogHasAGapIsNotTrustedByItself() {
-    s = new Script(3, Settings.TINY.withTrustDiskAfter(10_000));
-    s.c.stop(MemoryDisk::crash);
-    s.b.stop(MemoryDisk::loseReplacements);
-    s.b.restart(MemoryDisk::cutPower);
-    s.runFor(60_000);
     assertThat(s.writeOn("AB")).isFalse();
   }
 }

@@ -46,21 +46,6 @@ class ReplacementTest {
     assertThat(s.failures).isEmpty();
   }
 
-  @Test
-  void anAbsentVoterIsNotDroppedJustAfterAnotherHasDied() {
-    var s = new Script(3, Settings.TINY);
-    s.c.stop(MemoryDisk::crash);
-    s.runFor(10_000);
-    s.b.stop(MemoryDisk::wipe);
-    s.a.hashMachine.log.moveTo(s.initialMembers);
-    s.a.hashMachine.log.dropAbsent("C");
-    s.runFor(3_000);
-
-    s.c.start(false);
-    assertThat(s.writeOn("AC")).isTrue();
-    assertThat(s.failures).isEmpty();
-  }
-
   /** Whenever two others are lost, E's return or its replacement leaves a majority. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

@@ -7,7 +7,6 @@ import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import dev.fermata.replication.schema.Envelope;
-import dev.fermata.replication.schema.TokenStep;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -60,21 +59,12 @@ class RulesTest {
       case TOKEN_MOVES_ONLY_AFTER_ITS_MARK ->
           new Scenario(3, RulesTest::stopIsKilledBeforeItsMark, "lost write");
       case TOKEN_IS_SPENT -> new Scenario(3, RulesTest::stoppedDiskIsUsedTwice, "lost write");
-      case DEPOSIT_IS_FRESH -> new Scenario(3, RulesTest::depositIsDeliveredAgain, "lost write");
       case NEW_INCARNATION_DROPS_TOKEN ->
           new Scenario(3, RulesTest::diskIsCopiedDuringItsAdmission, "lost write");
-      case OLD_HOLDER_DROPS_TOKENS ->
-          new Scenario(3, RulesTest::holderForgetsASpentToken, "lost write");
-      case UNMARKED_DISK_NEEDS_ALL_HOLDERS ->
-          new Scenario(5, RulesTest::eachHolderMeetsAnotherCopy, "lost write");
-      case PROXY_NEEDS_ALL_HOLDERS ->
-          new Scenario(5, RulesTest::holderMissesARedemption, "lost write");
-      case PROXY_COMPARES_LOGS -> new Scenario(3, RulesTest::holderLags, "lost write");
-      case PROXY_IS_FENCED -> new Scenario(5, RulesTest::holderMissesAReturn, "lost write");
-      case REDEEMER_FOLLOWS_ITS_PROXY ->
-          new Scenario(3, RulesTest::redeemerMeetsOldMachine, "lost write");
+      case PROXY_COMPARES_LOGS -> new Scenario(3, RulesTest::voterLagsBehindAProxy, "lost write");
+      case PROXY_IS_FENCED -> new Scenario(5, RulesTest::storeMissesAReturn, "lost write");
       case REDEEMER_FOLLOWS_THE_STORE ->
-          new Scenario(3, RulesTest::redeemerAtTheStoreMeetsOldMachine, "lost write");
+          new Scenario(3, RulesTest::redeemerMeetsOldMachine, "lost write");
       case ABSENTEES_NEED_TWO_SURVIVORS ->
           new Scenario(5, RulesTest::absenteesMeetOldMachine, "term led twice");
       case TWO_SURVIVORS_STORE_EACH_TERM ->
@@ -198,23 +188,6 @@ class RulesTest {
     stoppedDiskReturns(s, stopped);
   }
 
-  private static void depositIsDeliveredAgain(Script s) {
-    var deposits = new ArrayList<Runnable>();
-    s.links =
-        (from, to, sent) -> {
-          if (sent.getTokenStep().getKind() == TokenStep.Kind.DEPOSIT) {
-            deposits.add(s.delivery);
-          }
-          return from != s.c && to != s.c;
-        };
-    s.stopCleanly(s.b);
-    Image stopped = s.b.disk.image();
-    s.b.restart(MemoryDisk::cutPower);
-    s.writeOn("AB");
-    deposits.forEach(Runnable::run);
-    stoppedDiskReturns(s, stopped);
-  }
-
   /** B is admitted in the ordinary way, so its token is never spent. */
   private static void diskIsCopiedDuringItsAdmission(Script s) {
     stopWithoutC(s);
@@ -227,71 +200,40 @@ class RulesTest {
               && numbered[0] == null) {
             numbered[0] = s.b.disk.image();
           }
-          return !sent.hasTokenStep();
+          return true;
         };
+    s.store.reachable = false;
     s.b.restart(MemoryDisk::cutPower);
     s.expectWhole("ABC");
+    s.store.reachable = true;
     stoppedDiskReturns(s, numbered[0]);
   }
 
-  /** A is rolled back to when it held B's token, and has recovered before B is rolled back. */
-  private static void holderForgetsASpentToken(Script s) {
-    Image stopped = stopWithoutC(s);
-    Image holding = s.a.disk.image();
-    s.b.restart(MemoryDisk::cutPower);
-    s.writeOn("AB");
-    s.connectAll();
-    s.a.replaceMachine(holding);
-    s.expectWhole("ABC");
-    stoppedDiskReturns(s, stopped);
-  }
-
-  /** C holds A's token, but lacks what A committed with B. Then B is wiped. */
-  private static void holderLags(Script s) {
+  /** The store has A's token, and C lacks what A committed with B. Then B is wiped. */
+  private static void voterLagsBehindAProxy(Script s) {
     s.connect("AB");
     s.write(s.a);
     s.b.stop(MemoryDisk::wipe);
-    s.links = (_, _, sent) -> sent.hasTokenStep();
+    s.connect();
     s.stopCleanly(s.a);
     s.connectAll();
     s.b.start(false);
     s.writeOn("BC");
   }
 
-  private static void eachHolderMeetsAnotherCopy(Script s) {
-    Image stopped = redeemBehindOneHoldersBack(s);
-    s.connect("ABE");
-    s.b.replaceMachine(stopped);
-    s.writeOn("ABE");
-  }
-
-  private static void holderMissesARedemption(Script s) {
-    redeemBehindOneHoldersBack(s);
-    s.connect("ACE");
-    s.c.restart(MemoryDisk::wipe);
-    s.writeOn("ACE");
-  }
-
-  /** A and C hold B's token. B gets it back from C, and commits. Returns the disk that stopped. */
-  private static Image redeemBehindOneHoldersBack(Script s) {
-    s.connect("ABC");
-    s.stopCleanly(s.b);
-    Image stopped = s.b.disk.image();
-    s.connect("BCD");
-    s.b.start(false);
-    assertThat(s.writeOn("BCD")).isTrue();
-    return stopped;
-  }
-
-  /** A holds B's token, and sleeps while B is admitted and commits with C and D. C is wiped. */
-  private static void holderMissesAReturn(Script s) {
+  /**
+   * The store has B's token, and is away while B is admitted and commits with C and D. C is wiped.
+   */
+  private static void storeMissesAReturn(Script s) {
     s.connect("AB");
     s.stopCleanly(s.b);
     s.connect("BCDE");
+    s.store.reachable = false;
     s.b.start(false);
     s.runFor(5000);
     s.connect("BCD");
     s.writeOn("BCD");
+    s.store.reachable = true;
     s.connect("ACE");
     s.c.restart(MemoryDisk::wipe);
     s.writeOn("ACE");
@@ -303,7 +245,7 @@ class RulesTest {
     s.connect("AC");
     MemoryDisk old = s.c.replaceMachine(Image.EMPTY);
     s.writeOn("AC");
-    s.links = (_, _, sent) -> sent.hasTokenStep();
+    s.connect();
     s.runFor(10);
     s.b.start(false);
     s.runFor(300);
@@ -312,17 +254,11 @@ class RulesTest {
     s.writeOn("BC");
   }
 
-  private static void redeemerAtTheStoreMeetsOldMachine(Script s) {
-    s.addStore();
-    redeemerMeetsOldMachine(s);
-  }
-
-  /** A, as B's proxy too, elects a leader with C. It loses its disk, and meets only B. */
+  /** A and B's proxy elect a leader with C. A loses its disk, and meets B before its redemption. */
   private static void survivorForgetsAnElectionByProxy(Script s) {
-    s.addStore();
     s.connect("AB");
-    s.dropAbsent(s.a, s.c);
-    s.store.reachable = false;
+    s.noteDown(s.a, s.c);
+    s.store.stalls = "survivors-";
     s.stopCleanly(s.b);
     s.a.restart(MemoryDisk::crash);
     s.connect("AC");
@@ -331,7 +267,7 @@ class RulesTest {
     s.connect("AB");
     s.a.restart(MemoryDisk::wipe);
     s.runFor(2000);
-    s.store.reachable = true;
+    s.store.stalls = "node-B";
     s.b.start(false);
     assertThat(s.writeOn("AB")).isTrue();
   }
@@ -359,10 +295,9 @@ class RulesTest {
 
   /** A and C elect a leader with B's new machine, and D and E another with its old one. */
   private static void absenteesMeetOldMachine(Script s) {
-    s.addStore();
     s.connect("ABC");
     s.runFor(8000);
-    s.dropAbsent(s.a, s.d);
+    s.noteDown(s.a, s.d);
     s.a.restart(MemoryDisk::crash);
     MemoryDisk old = s.b.replaceMachine(Image.EMPTY);
     s.writeOn("ABC");

@@ -7,7 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A world for one scripted scenario, with a millisecond between servers. It starts with A leading.
+ * A world for one scripted scenario, with a millisecond between servers. It starts with A leading,
+ * and usually has a token store.
  */
 final class Script extends World {
   interface Links {
@@ -34,7 +35,13 @@ final class Script extends World {
   }
 
   Script(int size, Settings settings, boolean savesAlike, long foundingMillis) {
+    this(size, settings, savesAlike, foundingMillis, true);
+  }
+
+  private Script(
+      int size, Settings settings, boolean savesAlike, long foundingMillis, boolean hasStore) {
     super(1, size, 6 - size, settings);
+    store = hasStore ? new SlowStore(this) : null;
     this.savesAlike = savesAlike;
     for (Server server : servers) {
       server.holdsGroup = initialMembers.contains(server.name);
@@ -46,19 +53,12 @@ final class Script extends World {
     }
   }
 
-  static Script withStore(int size) {
-    var s = new Script(size, Settings.TINY);
-    s.addStore();
-    return s;
+  static Script withoutStore(int size) {
+    return withoutStore(size, Settings.TINY);
   }
 
-  /** Restarts all servers with a token store. A leads again afterwards. */
-  void addStore() {
-    store = new SlowStore(this);
-    servers.forEach(server -> server.restart(MemoryDisk::crash));
-    runFor(3000);
-    leaders().forEach(leader -> leader.hashMachine.log.handOver("A"));
-    runFor(1000);
+  static Script withoutStore(int size, Settings settings) {
+    return new Script(size, settings, false, 2000, false);
   }
 
   /** Cuts every link but those within each of these sides, such as "AB". */
@@ -79,12 +79,13 @@ final class Script extends World {
     runUntil(() -> !server.isUp(), 4000);
   }
 
-  /** Has the leader drop a voter that is down, and waits until the other voter knows. */
-  void dropAbsent(Server leader, Server absent) {
+  /** Tells the leader that a voter is down, and waits until it has named the survivors. */
+  void noteDown(Server leader, Server absent) {
     runFor(2000);
-    leader.hashMachine.log.moveTo(initialMembers);
-    leader.hashMachine.log.dropAbsent(absent.name);
-    runFor(500);
+    for (int i = 0; i < 5; i++) {
+      leader.hashMachine.log.noteDown(absent.name);
+      runFor(100);
+    }
   }
 
   /** Says whether the write was acknowledged. */

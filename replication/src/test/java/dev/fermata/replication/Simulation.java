@@ -23,7 +23,7 @@ final class Simulation extends World {
     DISKS,
     MEMBERS,
     BOTH,
-    /** Damaged disks, and also twins, returning machines, clean stops and dropped voters. */
+    /** Damaged disks, and also twins, returning machines, clean stops and named survivors. */
     MACHINES,
     ALL;
 
@@ -38,7 +38,7 @@ final class Simulation extends World {
   private final boolean damages;
   private final boolean moves;
   private final boolean changesMachines;
-  private final boolean dropsAbsent;
+  private final boolean reportsAbsent;
   private final int faultGap = 200 << random.nextInt(4);
   private final int clientGap = 8 << random.nextInt(4);
   private final int slowPercent = random.nextInt(4);
@@ -64,8 +64,9 @@ final class Simulation extends World {
     this.seed = seed;
     damages = faults != Faults.NONE && faults != Faults.MEMBERS;
     changesMachines = faults == Faults.MACHINES || faults == Faults.ALL;
-    dropsAbsent = changesMachines && random.nextBoolean();
+    reportsAbsent = changesMachines && random.nextBoolean();
     moves = servers.size() > size;
+    store = seed % 3 == 0 ? null : new SlowStore(this);
   }
 
   Outcome run() {
@@ -162,6 +163,9 @@ final class Simulation extends World {
         damaged.remove(server);
       }
     }
+    if (healed) {
+      trustWhenAsked(server -> !damaged.contains(server));
+    }
     if (moves && !healed && random.nextInt(hasArrived() ? 20 : 200) == 0) {
       changeWanted();
     }
@@ -203,15 +207,15 @@ final class Simulation extends World {
       }
     } else if (server.leads()) {
       server.hashMachine.log.moveTo(wanted);
-      if (dropsAbsent && !healed) {
-        server.hashMachine.log.dropAbsent(pick(wanted));
+      if (reportsAbsent && !healed) {
+        server.hashMachine.log.noteDown(pick(wanted));
       }
     }
   }
 
   /** Two voters may need a learner whose addition is not committed yet. A real move ends first. */
   private boolean mayRetire() {
-    return !dropsAbsent || hasArrived();
+    return !reportsAbsent || hasArrived();
   }
 
   private void fault() {

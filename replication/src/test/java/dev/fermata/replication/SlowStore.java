@@ -13,6 +13,8 @@ import java.util.function.Function;
 
 /** A world's object store. Each write arrives a second time, up to a minute later. */
 final class SlowStore implements ObjectStore {
+  private static final String MARK = "fermata-token-store";
+
   boolean reachable = true;
   boolean losesAnswers;
   int maxDelayMillis = 20;
@@ -20,7 +22,18 @@ final class SlowStore implements ObjectStore {
   /** Whether a group's last move can be read even while nothing else can. */
   boolean tellsOfMoves;
 
-  /** While it is not, its users reach the bare mount point, which is a store of its own. */
+  /**
+   * Whether reading an object that does not exist is refused, as by S3 without the right to list.
+   */
+  boolean hidesAbsence;
+
+  /** Requests for the objects whose names contain this time out. */
+  String stalls = "nothing";
+
+  /** How many of the next requests fail at once, and are carried out five seconds later. */
+  int lateRequests;
+
+  /** While it is not, its users reach the bare mount point, which is empty. */
   boolean mounted = true;
 
   private SlowStore mountPoint;
@@ -31,11 +44,13 @@ final class SlowStore implements ObjectStore {
 
   SlowStore(World world) {
     this.world = world;
+    objects.put(MARK, new byte[0]);
   }
 
   private SlowStore mountPoint() {
     if (mountPoint == null) {
       mountPoint = new SlowStore(world);
+      mountPoint.objects.clear();
     }
     return mountPoint;
   }
@@ -45,6 +60,12 @@ final class SlowStore implements ObjectStore {
       @Override
       public <T> void use(
           String url, Function<ObjectStore, T> work, Consumer<T> then, Consumer<String> failed) {
+        if (lateRequests > 0) {
+          lateRequests--;
+          loop.soon(() -> failed.accept("timed out"));
+          world.scheduler.after(5000, () -> attempt(work, _ -> {}, _ -> {}).run());
+          return;
+        }
         world.scheduler.after(
             1 + world.random.nextInt(maxDelayMillis), () -> loop.soon(attempt(work, then, failed)));
       }
@@ -66,14 +87,17 @@ final class SlowStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) {
-    hasToldOfAMove = tellsOfMoves && name.endsWith("last-move");
-    requireReach();
+    hasToldOfAMove = tellsOfMoves && (name.equals(MARK) || name.endsWith("last-move"));
+    requireReach(name);
+    if (hidesAbsence && !objects.containsKey(name)) {
+      throw new Unavailable("access denied", null);
+    }
     return objects.get(name);
   }
 
   @Override
   public boolean create(String name, byte[] content) {
-    requireReach();
+    requireReach(name);
     return twice(() -> objects.putIfAbsent(name, content) == null);
   }
 
@@ -83,8 +107,8 @@ final class SlowStore implements ObjectStore {
         () -> Arrays.equals(objects.get(name), expected) && objects.put(name, content) != null);
   }
 
-  private void requireReach() {
-    if (!reachable && !hasToldOfAMove) {
+  private void requireReach(String name) {
+    if ((!reachable && !hasToldOfAMove) || name.contains(stalls)) {
       throw new Unavailable("timed out", null);
     }
   }

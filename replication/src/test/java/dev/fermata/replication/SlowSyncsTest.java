@@ -41,6 +41,7 @@ class SlowSyncsTest {
 
     Run(long seed, Settings settings) {
       super(seed, 3, 0, settings);
+      store = new SlowStore(this);
       servers.forEach(server -> server.start(true));
       runFor(3_000);
       request();

@@ -32,39 +32,6 @@ class SoundMajorityTest {
     }
   }
 
-  @Test
-  void aHolderThatRedeemsItsOwnTokenStillHasThoseOfOthers() {
-    stopInAChain();
-    all("BA").forEach(server -> server.restart(MemoryDisk::cutPower));
-    s.c.stop(MemoryDisk::crash);
-    s.runFor(1000);
-    assertThat(s.b.report().waitingFor()).contains("A, which holds its token and must first");
-
-    s.c.start(false);
-    assertThat(s.writeOn("ABC")).isTrue();
-  }
-
-  @Test
-  void butNotIfItIsOnlyTrusted() {
-    stopInAChain();
-    s.connect("AB");
-    all("BA").forEach(server -> server.restart(MemoryDisk::cutPower));
-    s.runFor(100);
-    s.a.hashMachine.log.trustDisk();
-    s.connectAll();
-    s.runFor(3000);
-
-    assertThat(s.a.isProven()).isTrue();
-    assertThat(s.b.isProven()).isFalse();
-  }
-
-  /** With D and E down, B leaves its token with A, and A with C. */
-  private void stopInAChain() {
-    s = new Script(5, Settings.TINY);
-    all("DE").forEach(server -> server.stop(MemoryDisk::crash));
-    all("BA").forEach(s::stopCleanly);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"A", "C", "D"})
   void withOneOfFiveDownACleanStopSurvivesThePowerCutOfAnyOther(String other) {
@@ -95,11 +62,11 @@ class SoundMajorityTest {
   }
 
   @Test
-  void anIdleGroupDropsAVoterWhoseDiskHangsAndTakesItBack() {
+  void anIdleGroupLeavesOutAVoterWhoseDiskHangsAndTakesItBack() {
     s.runFor(10_000);
     s.c.disk.setHangs(true);
     for (int i = 0; i < 5; i++) {
-      s.dropAbsent(s.a, s.c);
+      s.noteDown(s.a, s.c);
     }
     s.b.restart(MemoryDisk::cutPower);
     assertThat(s.writeOn("AB")).isTrue();
@@ -186,7 +153,6 @@ class SoundMajorityTest {
 
   @Test
   void aStoreThatFailsForAMomentStillGetsTheTokens() {
-    s = Script.withStore(3);
     s.store.losesAnswers = true;
     all("ABC").forEach(server -> server.stopCleanly(MemoryDisk::cutPower));
     s.runFor(500);
@@ -197,10 +163,8 @@ class SoundMajorityTest {
     assertThat(s.writeOn("AB")).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStopDuringARedemptionLeavesANewToken(boolean withStore) {
-    s = withStore ? Script.withStore(3) : s;
+  @Test
+  void aStopDuringARedemptionLeavesANewToken() {
     s.c.stop(MemoryDisk::crash);
     s.stopCleanly(s.b);
     for (int millis = 20; millis < 60; millis++) {
@@ -214,7 +178,6 @@ class SoundMajorityTest {
 
   @Test
   void aStoreThatIsMountedLateIsAskedAgain() {
-    s = Script.withStore(3);
     all("ABC").forEach(s::stopCleanly);
     s.store.mounted = false;
     all("AB").forEach(server -> server.restart(MemoryDisk::cutPower));
@@ -227,7 +190,6 @@ class SoundMajorityTest {
   @ParameterizedTest
   @ValueSource(strings = {"A", "C"})
   void anAdmissionThatAHungDiskWouldBlockVoidsNoToken(String hung) {
-    s = Script.withStore(3);
     s.stopCleanly(s.b);
     s.server(hung).disk.setHangs(true);
     s.store.reachable = false;

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import org.junit.jupiter.api.AfterEach;
@@ -12,14 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of five has been without D and E for a while, as after the loss of their zone. */
 class SurvivorsTest {
-  private final Script s = Script.withStore(5);
+  private final Script s = new Script(5, Settings.TINY);
 
   @BeforeEach
   void loseAZone() {
     s.d.stop(MemoryDisk::crash);
     s.e.stop(MemoryDisk::crash);
     s.runFor(8000);
-    s.dropAbsent(s.a, s.d);
+    s.noteDown(s.a, s.d);
   }
 
   @AfterEach

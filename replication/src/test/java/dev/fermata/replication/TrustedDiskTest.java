@@ -8,7 +8,7 @@ import dev.fermata.replication.memory.MemoryDisk.Image;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** B has left a stop token. Its disk is current, and is trusted without the token's keeper. */
+/** B has left a stop token. Its disk is current, and is trusted while the token store is away. */
 class TrustedDiskTest {
   private Script s = new Script(3, Settings.TINY);
 
@@ -19,17 +19,9 @@ class TrustedDiskTest {
 
   @Test
   void itDoesNotCountBesideItsProxy() {
-    leaveTokenWithA();
+    leaveTokenAndLoseTheStore();
     rebootAndTrust(s.b);
-    holderMeetsABlankDisk();
-  }
-
-  @Test
-  void norIfItIsStartedAgainWithATimeAfterWhichToTrustIt() {
-    leaveTokenWithA();
-    s.settings = Settings.TINY.withTrustDiskAfter(1000);
-    s.b.restart(MemoryDisk::cutPower);
-    holderMeetsABlankDisk();
+    proxyMeetsABlankDisk();
   }
 
   @Test
@@ -44,12 +36,15 @@ class TrustedDiskTest {
           return from != s.a && to != s.a && !(numbered[0] && (from == s.e || to == s.e));
         };
     s.runFor(5000);
+    s.store.reachable = false;
     s.b.start(false);
     assertThat(s.runUntil(() -> numbered[0], 5000)).isTrue();
     s.runFor(100);
     s.b.hashMachine.log.trustDisk();
     s.writeOn("BCD");
 
+    s.b.stop(MemoryDisk::crash);
+    s.store.reachable = true;
     s.connect("ACE");
     s.c.restart(MemoryDisk::wipe);
     assertThat(s.writeOn("ACE")).isTrue();
@@ -57,13 +52,13 @@ class TrustedDiskTest {
 
   @Test
   void norWhileACopyOfItCouldRedeemItsTokenInTheStore() {
-    s = Script.withStore(3);
     s.stopCleanly(s.b);
     Image stopped = s.b.disk.image();
     s.store.reachable = false;
     s.connect("BC");
     rebootAndTrust(s.b);
     s.writeOn("BC");
+    assertThat(s.b.report().waitingFor()).contains("its disk is trusted", "store must give up");
     s.store.reachable = true;
     assertThat(s.writeOn("BC")).isTrue();
 
@@ -73,21 +68,8 @@ class TrustedDiskTest {
   }
 
   @Test
-  void itCountsOnceItsHolderIsTrustedToo() {
-    leaveTokenWithA();
-    s.a.restart(MemoryDisk::cutPower);
-    s.connect("AB");
-    rebootAndTrust(s.b);
-    assertThat(s.writeOn("AB")).isFalse();
-    assertThat(s.b.report().waitingFor()).contains("its disk is trusted", "A must give up");
-
-    s.a.hashMachine.log.trustDisk();
-    assertThat(s.writeOn("AB")).isTrue();
-  }
-
-  @Test
   void itLeadsBlankNodesIfBothOthersAreGoneForGood() {
-    leaveTokenWithA();
+    leaveTokenAndLoseTheStore();
     rebootAndTrust(s.b);
     s.a.replaceMachine(Image.EMPTY);
     s.c.replaceMachine(Image.EMPTY);
@@ -95,10 +77,11 @@ class TrustedDiskTest {
     assertThat(s.writeOn("ABC")).isTrue();
   }
 
-  private void leaveTokenWithA() {
+  private void leaveTokenAndLoseTheStore() {
     s.connect("AB");
     s.stopCleanly(s.b);
     s.connect("BC");
+    s.store.reachable = false;
   }
 
   private void rebootAndTrust(Server server) {
@@ -107,11 +90,14 @@ class TrustedDiskTest {
     server.hashMachine.log.trustDisk();
   }
 
-  private void holderMeetsABlankDisk() {
+  private void proxyMeetsABlankDisk() {
     s.writeOn("BC");
+    s.b.slowness = Server.FROZEN;
+    s.store.reachable = true;
     s.connect("AC");
     s.c.restart(MemoryDisk::wipe);
     s.writeOn("AC");
+    s.b.slowness = 1;
     s.connectAll();
     s.expectWhole("ABC");
   }

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import org.junit.jupiter.api.AfterEach;
@@ -12,12 +13,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of three with a token store has been without C for a while. */
 class TwoSurvivorsTest {
-  private final Script s = Script.withStore(3);
+  private final Script s = new Script(3, Settings.TINY);
 
   @BeforeEach
   void loseC() {
     s.c.stop(MemoryDisk::crash);
-    s.dropAbsent(s.a, s.c);
+    s.noteDown(s.a, s.c);
     assertThat(s.write(s.a)).isTrue();
   }
 
@@ -46,14 +47,23 @@ class TwoSurvivorsTest {
     itStandsInForEitherOfTheOthers("B");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void afterACleanStopOfAnotherItMayHaveRebooted(boolean storeTakesTheToken) {
-    s.store.reachable = storeTakesTheToken;
+  @Test
+  void afterACleanStopOfAnotherItMayHaveRebooted() {
+    s.stopCleanly(s.b);
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AC")).isTrue();
+  }
+
+  @Test
+  void ifTheStoreHasMissedThatStopTheyWaitForThatOne() {
+    s.store.reachable = false;
     s.stopCleanly(s.b);
     s.store.reachable = true;
     s.c.restart(MemoryDisk::cutPower);
-    assertThat(s.writeOn("AC")).isTrue();
+    assertThat(s.writeOn("AC")).isFalse();
+
+    s.b.start(false);
+    assertThat(s.writeOn("ABC")).isTrue();
   }
 
   @Test

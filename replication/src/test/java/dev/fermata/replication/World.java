@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One group on one thread in virtual time, and the checks that hold at every moment. */
@@ -195,5 +196,13 @@ abstract class World {
     return servers.stream()
         .filter(server -> server.hashMachine != null)
         .anyMatch(server -> server.report().waitingFor().contains("the token store must say"));
+  }
+
+  /** Plays the operator of a group without a token store, who trusts sound disks when asked to. */
+  final void trustWhenAsked(Predicate<Server> isSound) {
+    servers.stream()
+        .filter(server -> server.hashMachine != null && isSound.test(server))
+        .filter(server -> server.report().waitingFor().contains("an operator must decide"))
+        .forEach(server -> server.hashMachine.log.trustDisk());
   }
 }

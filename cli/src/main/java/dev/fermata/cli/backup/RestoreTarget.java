@@ -24,7 +24,6 @@ import picocli.CommandLine.Option;
 
 /** The options that say where to restore, and the cluster that they name. */
 final class RestoreTarget {
-  private static final int MIN_LOCAL_NODES = 3;
 
   /** The file in which a local cluster keeps the origin of its backup, until it serves. */
   private static final String RESTORED_FROM = "restored-from";
@@ -76,7 +75,7 @@ final class RestoreTarget {
   /** Founds the cluster, unless an earlier run has, and connects to it. */
   Client found(Restore restore) throws IOException {
     requireOnePlace();
-    // Only an operator may choose a single copy for a cluster that could keep more.
+    // One replica is only for a single node.
     int least = dir == null && peers.size() == 1 ? 1 : 3;
     int copies = replicas == null ? Math.max(least, restore.manifest().getReplicas()) : replicas;
     var local = dir == null ? null : up(dir, restore, copies);
@@ -112,7 +111,7 @@ final class RestoreTarget {
       throw new IllegalArgumentException(
           folder + " holds another cluster. A restore needs an empty folder.");
     }
-    var plan = Plan.of(folder).port(port).nodes(Math.max(MIN_LOCAL_NODES, copies));
+    var plan = Plan.of(folder).port(port).nodes(copies);
     return LocalCluster.up(
         plan.shards(restore.manifest().getShards()).replicas(copies),
         blank -> {

@@ -1,6 +1,7 @@
 package dev.fermata.cli.cluster;
 
 import dev.fermata.cli.options.ClusterUrls;
+import dev.fermata.client.Admin;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import picocli.CommandLine.Option;
     aliases = "found",
     description = {
       "Bootstraps a cluster from running nodes whose disks are empty. Run it once.",
-      "Nodes never bootstrap by themselves, since an empty disk may mean that data was lost."
+      "Nodes never bootstrap by themselves, since an empty disk may mean that data was lost.",
+      "Several nodes need a token store: start each with the same --token-store. This marks it."
     },
     footer = {
       "%nExample:",
@@ -39,15 +41,28 @@ public final class InitCommand implements Runnable {
           "A number that stays until 'reshard' raises it. Default: 8, and more as the cluster grows.")
   private @Nullable Integer shards;
 
-  @Option(names = "--replicas", description = "Replicas of each shard: 1, 3 or 5.")
+  @Option(
+      names = "--replicas",
+      description = "Replicas of each shard: 3 or 5, or 1 on a single node.")
   private int replicas = 3;
+
+  @Option(
+      names = "--no-token-store",
+      description =
+          "Accepts nodes without one. The cluster then waits for an operator after a power cut.")
+  private boolean noTokenStore;
 
   @Override
   public void run() {
     try (var client = cluster.connect()) {
-      var admin = client.admin();
-      var id = shards == null ? admin.found(peers, replicas) : admin.found(peers, shards, replicas);
-      System.out.println("Created cluster " + id + ".");
+      System.out.println("Created cluster " + found(client.admin()) + ".");
     }
+  }
+
+  private String found(Admin admin) {
+    if (!noTokenStore) {
+      return admin.foundRequiringTokenStore(peers, shards, replicas);
+    }
+    return shards == null ? admin.found(peers, replicas) : admin.found(peers, shards, replicas);
   }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "up",
     description = {
       "Starts a cluster on this machine, and returns once every shard has a leader.",
-      "In a new folder it creates one. In a folder that has one, it starts the nodes that are down,"
+      "In a new folder it creates one, with its token store in DIR/tokens. In a folder that has one, it starts the nodes that are down,"
           + " just as they were, and ignores the other options."
     },
     footer = {"%nExample:", "  fermata up --dir /tmp/tidewell --nodes 5 --zones a,b,c"})
@@ -31,7 +31,9 @@ public final class UpCommand implements Runnable {
           "A number that stays until 'reshard' raises it. Default: 8, and more as the cluster grows.")
   private @Nullable Integer shards;
 
-  @Option(names = "--replicas", description = "1, 3 or 5. Default: 3, or 1 on a single node.")
+  @Option(
+      names = "--replicas",
+      description = "3 or 5, or 1 on a single node. Default: 3, or that 1.")
   private @Nullable Integer replicas;
 
   @Option(names = "--port", description = "The first of two ports a node; 0 finds free ones.")

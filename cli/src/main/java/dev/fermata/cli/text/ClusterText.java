@@ -24,6 +24,7 @@ public final class ClusterText {
             cluster.path("readOnly").asBoolean()
                 ? "The cluster is READ-ONLY, until 'fermata read-only --undo'.\n"
                 : "",
+            cluster.path("warnings").valueStream().map(it -> it.asText() + "\n").collect(joining()),
             preferredZones(cluster),
             resharding(cluster),
             groups(cluster),

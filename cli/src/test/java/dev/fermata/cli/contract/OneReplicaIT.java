@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** No command gives several nodes a single replica of each shard unless it is asked to. */
+/** No command gives several nodes a single replica of each shard. */
 class OneReplicaIT {
   @TempDir Path dir;
   @TempDir Path restored;
@@ -27,11 +27,11 @@ class OneReplicaIT {
   }
 
   @Test
-  void twoNodesMustAskForIt() {
+  void twoNodesAreRefusedWithOneReplicaOrThree() {
     assertThat(fermata("up", "--dir", dir, "--port", 0, "--nodes", 2, "--shards", 1).fails())
         .contains("3 replicas need as many nodes");
-    fermata("up", "--dir", dir, "--port", 0, "--nodes", 2, "--shards", 1, "--replicas", 1)
-        .succeeds();
+    assertThat(fermata("up", "--dir", dir, "--port", 0, "--nodes", 2, "--replicas", 1).fails())
+        .contains("One replica is for a cluster of one node");
   }
 
   @Test

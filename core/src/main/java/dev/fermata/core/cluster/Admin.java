@@ -79,6 +79,14 @@ public final class Admin {
       int replicas,
       @Nullable Origin origin,
       Consumer<Outcome<String>> then) {
+    bootstrap(new Founding(peers, shards, replicas, origin, false), then);
+  }
+
+  /** Bootstraps a cluster, and marks the token store that its nodes have. */
+  public void bootstrap(Founding asked, Consumer<Outcome<String>> then) {
+    var peers = asked.peers();
+    var shards = asked.shards();
+    int replicas = asked.replicas();
     if (shards != null && (shards < 1 || shards > ShardMap.MAX_SHARDS)) {
       then.accept(invalid("a cluster has 1 to " + ShardMap.MAX_SHARDS + " shards"));
     } else if (replicas != 1 && replicas != 3 && replicas != 5) {
@@ -86,7 +94,7 @@ public final class Admin {
     } else if (peers.isEmpty() || !peers.stream().allMatch(peer -> peer.contains(":"))) {
       then.accept(invalid("list the nodes by their peer addresses, as host:port"));
     } else {
-      new ClusterBootstrap(jobs, peers, shards, replicas, origin, then).start();
+      new ClusterBootstrap(jobs, asked, then).start();
     }
   }
 
@@ -385,7 +393,7 @@ public final class Admin {
     if (!hasJoined()) {
       reasons.add(NOT_JOINED);
     } else if (!jobs.nodeState.isInTouch() && !jobs.nodeState.wasMember()) {
-      reasons.add(Membership.NOT_ADMITTED);
+      reasons.add(Membership.whyNotAdmitted(jobs.nodeState.view()));
     } else if (!jobs.nodeState.isInTouch()) {
       reasons.add(
           jobs.nodeState

@@ -1,6 +1,7 @@
 package dev.fermata.core.cluster;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.fermata.core.control.AutoSplitter;
 import dev.fermata.core.control.InitialView;
@@ -13,12 +14,14 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Every listed node must say that it is blank. If any has a view, that is the cluster.
+ *   <li>If they have a token store, it is marked: see {@link SharedStoreCheck}.
  *   <li>The initial view names the start of each process that said so. No other process may
  *       bootstrap a group.
  *   <li>The initial view goes only to the node with the lowest id, which keeps the first that it
@@ -44,26 +48,23 @@ final class ClusterBootstrap {
   private final boolean splitsByItself;
   private final int replicas;
   private final @Nullable Origin origin;
+  private final boolean requiresTokenStore;
   private final AdminJobs.Job<Outcome<String>> job;
   private final Map<String, Gossip> answers = new HashMap<>();
+  private @Nullable SharedStoreCheck storeCheck;
   private View initialView = View.getDefaultInstance();
   private String firstNode = "";
   private View clusterView;
   private int roundsSpread;
 
-  ClusterBootstrap(
-      AdminJobs jobs,
-      List<String> addresses,
-      @Nullable Integer shards,
-      int replicas,
-      @Nullable Origin origin,
-      Consumer<Outcome<String>> then) {
+  ClusterBootstrap(AdminJobs jobs, Founding asked, Consumer<Outcome<String>> then) {
     this.jobs = jobs;
-    this.addresses = addresses.stream().distinct().toList();
-    this.shards = shards == null ? AutoSplitter.INITIAL_SHARDS : shards;
-    this.splitsByItself = shards == null;
-    this.replicas = replicas;
-    this.origin = origin;
+    this.addresses = asked.peers().stream().distinct().toList();
+    this.shards = requireNonNullElse(asked.shards(), AutoSplitter.INITIAL_SHARDS);
+    this.splitsByItself = asked.shards() == null;
+    this.replicas = asked.replicas();
+    this.origin = asked.origin();
+    this.requiresTokenStore = asked.requiresTokenStore();
     this.clusterView = jobs.nodeState.view();
     this.job = jobs.begin(jobs.router.timings().request().bootstrapTimeoutMillis, this::late, then);
   }
@@ -74,6 +75,11 @@ final class ClusterBootstrap {
   }
 
   private Outcome<String> late() {
+    if (storeCheck != null && !storeCheck.awaited().isEmpty()) {
+      return new Outcome.Unknown<>(
+          "%s did not hear from the token store in time. Check it, and ask again."
+              .formatted(storeCheck.awaited()));
+    }
     var silent = addresses.stream().filter(address -> !answers.containsKey(address)).toList();
     return new Outcome.Unknown<>(
         "a new cluster needs every listed node, and %s did not answer. Start them and ask again."
@@ -82,6 +88,9 @@ final class ClusterBootstrap {
 
   private void onAnswer(Gossip answer) {
     answers.put(answer.getAskedAs(), answer);
+    if (storeCheck != null) {
+      storeCheck.onAnswer(answer);
+    }
     if (!Views.isBootstrapped(clusterView)) {
       // A node in a cluster leaves out its view only if this one had a view when it asked.
       clusterView = answer.hasView() ? answer.getView() : jobs.nodeState.view();
@@ -125,7 +134,11 @@ final class ClusterBootstrap {
       refuse(
           Why.INVALID,
           "%d replicas need as many nodes with storage, not %d".formatted(replicas, stores));
-    } else {
+    } else if (replicas == 1 && nodes.size() > 1) {
+      refuse(
+          Why.INVALID,
+          "one replica is for a cluster of one node. Use three replicas on three or more nodes");
+    } else if (isTokenStoreReady(initialNodes)) {
       long cluster = jobs.loop.random().nextLong();
       initialView = InitialView.of(HexFormat.of().toHexDigits(cluster), nodes, shards, replicas);
       if (splitsByItself) {
@@ -153,6 +166,45 @@ final class ClusterBootstrap {
       firstNode = initialNodes.getFirst().getAskedAs();
       send(firstNode, initialView);
     }
+  }
+
+  /** Takes the next step with the nodes' token store, or refuses their set-up. */
+  private boolean isTokenStoreReady(List<Gossip> nodes) {
+    var with = addressesOf(nodes, NodeInfo::getTokenStore);
+    var without = addressesOf(nodes, node -> node.getStorage() && !node.getTokenStore());
+    if (!with.isEmpty() && !without.isEmpty()) {
+      refuse(
+          Why.INVALID,
+          "%s have a token store, and %s have none. Start all with the same --token-store"
+              .formatted(with, without));
+      return false;
+    }
+    if (with.isEmpty() && requiresTokenStore && nodes.size() > 1) {
+      refuse(
+          Why.INVALID,
+          "these nodes have no token store. Start each with --token-store URL, which names a bucket or a shared folder apart from their data. With 'init --no-token-store' the cluster does without, and then waits for an operator after a power cut");
+      return false;
+    }
+    var check = storeCheck == null ? new SharedStoreCheck(with) : storeCheck;
+    storeCheck = check;
+    var objection = check.objection();
+    if (objection.isPresent()) {
+      refuse(Why.INVALID, objection.get());
+      return false;
+    }
+    for (var address : check.awaited()) {
+      var question = question(address, View.getDefaultInstance()).toBuilder();
+      question.getGossipBuilder().setTokenStore(check.request());
+      send(address, question.build());
+    }
+    return check.awaited().isEmpty();
+  }
+
+  private static List<String> addressesOf(List<Gossip> nodes, Predicate<NodeInfo> wanted) {
+    return nodes.stream()
+        .filter(it -> wanted.test(it.getSender()))
+        .map(Gossip::getAskedAs)
+        .toList();
   }
 
   private static NodeInfo initialNode(Gossip answer) {
@@ -205,9 +257,15 @@ final class ClusterBootstrap {
   }
 
   private void send(String address, View offered) {
-    var nodeState = jobs.nodeState;
-    var self = nodeState.settings().self();
-    var packet = GossipWriter.ask(nodeState, address, jobs.lane, job.id, offered);
+    send(address, question(address, offered));
+  }
+
+  private Packet question(String address, View offered) {
+    return GossipWriter.ask(jobs.nodeState, address, jobs.lane, job.id, offered);
+  }
+
+  private void send(String address, Packet packet) {
+    var self = jobs.nodeState.settings().self();
     jobs.router.send(address.equals(self.getPeer()) ? self.getId() : address, packet);
   }
 

@@ -42,11 +42,6 @@ final class GossipWriter {
     return packet.setGossip(gossip).build();
   }
 
-  /** The same gossip in the form that may be relayed, which only members accept from each other. */
-  static Packet relayable(Packet packet) {
-    return packet.toBuilder().setMemberGossip(packet.getGossip()).build();
-  }
-
   static Packet introduce(NodeState nodeState, String member, Map<String, Long> newcomers) {
     var packet = ask(nodeState, member, 0, 0, View.getDefaultInstance());
     var gossip = packet.getGossip().toBuilder().putAllNewcomers(newcomers);

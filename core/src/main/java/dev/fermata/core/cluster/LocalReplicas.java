@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +46,7 @@ public final class LocalReplicas {
 
   private static final int TICKS_UNTIL_EXPLAINING = 30;
 
-  private record LocalReplica(Log<?, ?> log, GroupReconciler reconciler, GroupInfo openedAs) {}
+  private record LocalReplica(Log<?, ?> log, GroupReconciler reconciler) {}
 
   private final NodeState nodeState;
   private final int lane;
@@ -57,12 +56,12 @@ public final class LocalReplicas {
   private final Logs logs;
   private final Images images;
   private final Positions positions;
-  private final AdminJobs jobs;
+
   private final TriggerRuns triggerRuns;
   private final ReplyCheck replyCheck;
   private final Map<Integer, LocalReplica> localReplicas = new TreeMap<>();
   private final Map<Integer, Integer> leaderlessTicks = new TreeMap<>();
-  private final Map<Integer, LoneVoterCheck> loneVoterChecks = new TreeMap<>();
+
   private long measureAtMillis = Long.MIN_VALUE;
 
   /** The bootstrap version of each replica that this process has created and not yet opened. */
@@ -81,7 +80,6 @@ public final class LocalReplicas {
   private final Set<Integer> createdLate = new TreeSet<>();
 
   private boolean hasSeenAView;
-  private @Nullable Control control;
 
   public LocalReplicas(
       NodeState nodeState,
@@ -91,7 +89,6 @@ public final class LocalReplicas {
       Router router,
       Logs logs,
       Positions positions,
-      AdminJobs jobs,
       TriggerRuns triggerRuns,
       ReplyCheck replyCheck) {
     this.nodeState = nodeState;
@@ -102,7 +99,7 @@ public final class LocalReplicas {
     this.logs = logs;
     this.images = new Images(nodeState.self().getNode(), loop);
     this.positions = positions;
-    this.jobs = jobs;
+
     this.triggerRuns = triggerRuns;
     this.replyCheck = replyCheck;
   }
@@ -115,7 +112,7 @@ public final class LocalReplicas {
     var self = nodeState.self().getNode();
     var mine = Views.groupsOn(view, self);
     List.copyOf(localReplicas.keySet()).stream().filter(not(mine::contains)).forEach(this::retire);
-    boolean bootstrap = !hasSeenAView && isBootstrapProcess(view);
+    boolean isFirstView = !hasSeenAView;
     if (!hasSeenAView) {
       hasSeenAView = true;
       nodeState.groupsLeft().stream()
@@ -136,7 +133,7 @@ public final class LocalReplicas {
           notYetRunning.add(group);
           createLate(group, info);
         } else {
-          open(group, info, bootstrap && Views.hasInitialMembers(info));
+          open(group, info, isFirstView && mayBootstrap(group, view));
         }
       }
     }
@@ -205,14 +202,18 @@ public final class LocalReplicas {
   }
 
   /**
-   * Whether this is the very process that the bootstrap found blank. A later process of this node
-   * has another start id, and so never bootstraps a group, whatever its disk holds.
+   * Whether this node is known never to have had its initial replica of a group. That is so in the
+   * very process that the bootstrap found blank, and in a later one whose machine has neither
+   * rebooted nor acknowledged anything since. Any other empty disk may have lost the replica.
    */
-  private boolean isBootstrapProcess(View view) {
+  private boolean mayBootstrap(int group, View view) {
     var self = nodeState.self();
-    return Views.node(view, self.getNode())
-        .filter(node -> node.hasBootstrapStart() && node.getBootstrapStart() == self.getStart())
-        .isPresent();
+    var node = Views.node(view, self.getNode()).orElseThrow();
+    return node.hasBootstrapStart()
+        && Views.hasInitialMembers(view.getGroups(group))
+        && (node.getBootstrapStart() == self.getStart()
+            || (node.getBootstrapBoot() == logs.boot(self.getStart())
+                && logs.hasAcknowledgedNothing(group)));
   }
 
   private void open(int group, GroupInfo info, boolean bootstrap) {
@@ -226,8 +227,7 @@ public final class LocalReplicas {
   }
 
   private Control control(Log<ControlCommand, View> log, Store store) {
-    control = new Control(log, store, router, loop, nodeState.settings().rebuildAfterMillis());
-    return control;
+    return new Control(log, store, router, loop, nodeState.settings().rebuildAfterMillis());
   }
 
   private Shard shard(int shard, Log<Command, Object> log, Store store) {
@@ -253,8 +253,7 @@ public final class LocalReplicas {
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     boolean isNew = createdVersions.remove(group) != null || bootstrap;
-    var reconciler =
-        new GroupReconciler(group, router, isNew, nodeState.settings().dropAbsentAfterMillis());
+    var reconciler = new GroupReconciler(group, router, isNew);
     var log =
         logs.open(
             group,
@@ -263,14 +262,17 @@ public final class LocalReplicas {
             bootstrap,
             commands,
             machines.andThen(reconciler::watching));
-    log.holdLoneVoter("the other nodes");
+    if (nodeState.view().getNodesCount() > 1) {
+      // Only earlier releases founded several nodes with one replica. Its disk may be an old copy.
+      log.holdLoneVoter();
+    }
     if (group != Groups.CONTROL) {
       log.keepsAbove(StoredMark::keepsLogAbove);
     }
     if (info.getBootstrapVersion() > 0) {
       log.fillsUntil(state -> Shard.hasKeys(Groups.shardOfGroup(group), state));
     }
-    localReplicas.put(group, new LocalReplica(log, reconciler, info));
+    localReplicas.put(group, new LocalReplica(log, reconciler));
     router.replicaOpened(group, log);
     if (trustedWhenOpened.remove(group)) {
       log.trustDisk();
@@ -291,32 +293,16 @@ public final class LocalReplicas {
   public void tick() {
     images.tick();
     boolean stopping = nodeState.isStopping();
-    long saved = nodeState.view().getVersion();
-    localReplicas.values().forEach(it -> it.reconciler().noteSavedView(saved));
     localReplicas
         .values()
         .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
     localReplicas.forEach(
         (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));
-    loneVoterChecks.values().removeIf(LoneVoterCheck::hasEnded);
-    localReplicas.forEach(this::checkIfHeld);
     if (nodeState.view().hasAutoSplit() && loop.millis() >= measureAtMillis) {
       measureAtMillis = loop.millis() + ControlTimings.MEASURE_DISK_MILLIS;
       localReplicas.forEach((group, it) -> nodeState.diskUse.measure(group, it.log()));
       nodeState.diskUse.noteSpare(logs.spareBytes());
-    }
-  }
-
-  private void checkIfHeld(int group, LocalReplica localReplica) {
-    var log = localReplica.log();
-    if (log.isHeldAsLoneVoter() && !loneVoterChecks.containsKey(group)) {
-      long newestView =
-          group == Groups.CONTROL && control != null
-              ? control.newestVersionOnDisk()
-              : Long.MAX_VALUE;
-      var disk = new LoneVoterCheck.OnDisk(localReplica.openedAs(), newestView);
-      loneVoterChecks.put(group, new LoneVoterCheck(jobs, group, log, disk));
     }
   }
 

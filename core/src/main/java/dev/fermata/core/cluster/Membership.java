@@ -18,6 +18,7 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class Membership {
 
   private static final int TICKS_BETWEEN_WARNINGS = 40;
 
-  static final String NOT_ADMITTED =
+  private static final String NOT_ADMITTED =
       "the cluster has not admitted this node yet. If all the nodes that it knows have left, start it with a live one in --seeds";
 
   private final NodeState nodeState;
@@ -42,6 +43,7 @@ public final class Membership {
   private final SeedDiscovery seeds;
   private final MovedMembers moved;
   private final Newcomers newcomers;
+  private final @Nullable OwnTokenStore tokenStore;
 
   /**
    * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being
@@ -55,6 +57,7 @@ public final class Membership {
   private boolean heartbeatInFlight;
   private boolean reporting;
   private boolean refused;
+  private boolean hasJudgedSetup;
   private long silentTicks;
 
   public Membership(NodeState nodeState, Router router, Loop loop, Logs logs) {
@@ -69,8 +72,21 @@ public final class Membership {
     this.newcomers = new Newcomers(nodeState, router, loop);
     this.silentTicks = timings.outOfTouchMemberTicks;
     this.newest = nodeState.view();
+    var store = logs.tokenStore();
+    this.tokenStore = store == null ? null : new OwnTokenStore(store, loop.random());
+    checkTokenStore();
     loop.every(ControlTimings.MEMBER_TICK_MILLIS, this::tick);
     loop.soon(this::tick);
+  }
+
+  static String whyNotAdmitted(View view) {
+    return view.getReplicasPerShard() == 1 ? Views.ONE_REPLICA_TAKES_NO_NODE : NOT_ADMITTED;
+  }
+
+  private void checkTokenStore() {
+    if (tokenStore != null) {
+      tokenStore.check(Views.isBootstrapped(nodeState.view()));
+    }
   }
 
   private void tick() {
@@ -79,7 +95,7 @@ public final class Membership {
     nodeState.setViewCurrent(unbrokenTicks >= timings.viewCurrentMemberTicks);
     if (silentTicks % TICKS_BETWEEN_WARNINGS == 0) {
       if (Views.isBootstrapped(nodeState.view()) && !nodeState.wasMember()) {
-        LOG.warn("Waiting, since {}", NOT_ADMITTED);
+        LOG.warn("Waiting, since {}", whyNotAdmitted(nodeState.view()));
       }
       nodeState
           .duplicateNodeAddress()
@@ -93,6 +109,10 @@ public final class Membership {
     seeds.due().forEach(this::ask);
     if (nodeState.isViewCurrent()) {
       moved.clear();
+      if (!hasJudgedSetup) {
+        hasJudgedSetup = true;
+        SetupWarnings.of(nodeState.view()).forEach(LOG::warn);
+      }
     }
     moved.takeIntroduced().forEach(this::ask);
     newcomers.tick();
@@ -181,7 +201,7 @@ public final class Membership {
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
     var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
-    self.setCallsEnded(nodeState.hasEndedItsCalls());
+    self.setCallsEnded(nodeState.hasEndedItsCalls()).setTokenStore(tokenStore != null);
     self.setMachine(machine).addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =
         Heartbeat.newBuilder()
@@ -210,8 +230,7 @@ public final class Membership {
     sendHeartbeat();
   }
 
-  /** Takes in gossip. A {@code relayable} question gets an answer of the same form. */
-  public void onGossip(String node, Packet packet, boolean relayable) {
+  public void onGossip(String node, Packet packet) {
     var gossip = packet.getGossip();
     offer(gossip.getView());
     moved.onGossip(gossip, nodeState.view());
@@ -223,8 +242,21 @@ public final class Membership {
     } else {
       var sought = Views.isBootstrapped(newest) ? List.<String>of() : nodeState.settings().seeds();
       var movedTo = moved.addresses();
-      var answer = GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo);
-      Runnable send = () -> router.send(node, relayable ? GossipWriter.relayable(answer) : answer);
+      var answer =
+          GossipWriter.answer(nodeState, packet, lacksMyView(gossip), sought, movedTo).toBuilder();
+      Runnable send = () -> router.send(node, answer.build());
+      var sender = answer.getGossipBuilder().getSenderBuilder();
+      sender.setBootstrapBoot(machine.getBoot()).setTokenStore(tokenStore != null);
+      if (gossip.hasTokenStore() && tokenStore != null && !Views.isBootstrapped(newest)) {
+        // Only a blank node marks its store at a founder's request.
+        tokenStore.answer(
+            gossip.getTokenStore(),
+            step -> {
+              answer.getGossipBuilder().setTokenStore(step);
+              send.run();
+            });
+        return;
+      }
       if (isCompatible(gossip.getCluster(), nodeState.view())) {
         newcomers.onQuestion(gossip, nodeState.view());
       }
@@ -292,7 +324,8 @@ public final class Membership {
   }
 
   private void adopt(NodeRecord saved) {
-    if (!Views.isBootstrapped(nodeState.view())) {
+    boolean joins = !Views.isBootstrapped(nodeState.view());
+    if (joins) {
       LOG.info("Joined cluster {}", saved.getView().getCluster());
     } else {
       MemberChanges.report(nodeState.view(), saved.getView(), router.monitor());
@@ -302,6 +335,9 @@ public final class Membership {
     }
     saving = false;
     nodeState.adopt(saved);
+    if (joins) {
+      checkTokenStore();
+    }
     for (int lane = 0; lane < nodeState.settings().lanes().count(); lane++) {
       var news = Packet.newBuilder().setLane(lane).setViewSaved(true).build();
       router.send(nodeState.self().getNode(), news);

@@ -17,8 +17,6 @@ import java.util.function.Function;
  * @param self its id, addresses, zone and roles
  * @param seeds peer addresses, as host:port, at which it asks for the view when it has no other way
  * @param rebuildAfterMillis how long a node may be silent before its replicas are rebuilt elsewhere
- * @param dropAbsentAfterMillis how long one voter of three may be down before the others go on as
- *     two
  * @param loader turns a JAR into a program
  * @param speculateAfter how many reads in a row must have found enough before a worker speculates
  *     on the next
@@ -28,7 +26,6 @@ public record Settings(
     List<String> seeds,
     Lanes lanes,
     long rebuildAfterMillis,
-    long dropAbsentAfterMillis,
     Shard.Settings shard,
     Function<ByteString, LoadResult> loader,
     int speculateAfter,
@@ -55,7 +52,6 @@ public record Settings(
         seeds,
         lanes,
         ControlTimings.REBUILD_AFTER_MILLIS,
-        ControlTimings.DROP_ABSENT_AFTER_MILLIS,
         Shard.Settings.DEFAULT,
         LoadResult::of,
         SPECULATE_AFTER,
@@ -63,64 +59,25 @@ public record Settings(
   }
 
   public Settings withRebuildAfterMillis(long millis) {
-    return new Settings(
-        self, seeds, lanes, millis, dropAbsentAfterMillis, shard, loader, speculateAfter, budgets);
-  }
-
-  public Settings withDropAbsentAfterMillis(long millis) {
-    return new Settings(
-        self, seeds, lanes, rebuildAfterMillis, millis, shard, loader, speculateAfter, budgets);
+    return new Settings(self, seeds, lanes, millis, shard, loader, speculateAfter, budgets);
   }
 
   public Settings withShard(Shard.Settings other) {
     return new Settings(
-        self,
-        seeds,
-        lanes,
-        rebuildAfterMillis,
-        dropAbsentAfterMillis,
-        other,
-        loader,
-        speculateAfter,
-        budgets);
+        self, seeds, lanes, rebuildAfterMillis, other, loader, speculateAfter, budgets);
   }
 
   public Settings withLoader(Function<ByteString, LoadResult> other) {
     return new Settings(
-        self,
-        seeds,
-        lanes,
-        rebuildAfterMillis,
-        dropAbsentAfterMillis,
-        shard,
-        other,
-        speculateAfter,
-        budgets);
+        self, seeds, lanes, rebuildAfterMillis, shard, other, speculateAfter, budgets);
   }
 
   public Settings withSpeculateAfter(int reads) {
-    return new Settings(
-        self,
-        seeds,
-        lanes,
-        rebuildAfterMillis,
-        dropAbsentAfterMillis,
-        shard,
-        loader,
-        reads,
-        budgets);
+    return new Settings(self, seeds, lanes, rebuildAfterMillis, shard, loader, reads, budgets);
   }
 
   public Settings withBudgets(Budgets other) {
     return new Settings(
-        self,
-        seeds,
-        lanes,
-        rebuildAfterMillis,
-        dropAbsentAfterMillis,
-        shard,
-        loader,
-        speculateAfter,
-        other);
+        self, seeds, lanes, rebuildAfterMillis, shard, loader, speculateAfter, other);
   }
 }

@@ -65,13 +65,6 @@ public final class Control implements StateMachine<ControlCommand, View> {
     return view;
   }
 
-  /** While the replica is held as a lone voter: the version of the newest view on its disk. */
-  public long newestVersionOnDisk() {
-    return log.heldCommands().stream()
-        .mapToLong(command -> command.getNext().getVersion())
-        .reduce(Math.max(view.getVersion(), Views.INITIAL_VERSION), Math::max);
-  }
-
   @Override
   public void save() {}
 

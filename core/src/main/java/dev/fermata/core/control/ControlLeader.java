@@ -86,8 +86,7 @@ final class ControlLeader implements Server {
           ARCHIVE,
           RESHARD,
           AUTO_SPLIT,
-          SERVING_SHARDS,
-          SPLIT_SHARD -> {
+          SERVING_SHARDS -> {
         edits.add(new OpenRequest(request, reply));
         revise();
       }
@@ -135,6 +134,11 @@ final class ControlLeader implements Server {
           refusal(
               "a node with id %s is already up, at %s"
                   .formatted(duplicate.getId(), duplicate.getPeer())));
+      return;
+    }
+    if (view.getReplicasPerShard() == 1
+        && Views.node(view, heartbeat.getNode().getId()).isEmpty()) {
+      reply.accept(refusal(Views.ONE_REPLICA_TAKES_NO_NODE));
       return;
     }
     Runnable sendView =
@@ -249,16 +253,12 @@ final class ControlLeader implements Server {
       draft.noteCreated(request.getCreated());
       return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
     }
-    if (request.hasSplitShard()) {
-      draft.noteSplitIndex(request.getSplitShard(), request.getSplitIndex());
-      return () -> asked.reply().accept(ControlResponse.getDefaultInstance());
-    }
     if (request.hasClosePrograms()) {
       draft.closePrograms(request.getClosePrograms().getHashesList());
       return () -> asked.reply().accept(viewUnless(0));
     }
     if (request.hasServingShards()) {
-      draft.noteServingShards(request.getServingShards(), request.getSplitIndex());
+      draft.noteServingShards(request.getServingShards());
       return () -> asked.reply().accept(viewUnless(0));
     }
     if (draft.isOvertaken(request)) {

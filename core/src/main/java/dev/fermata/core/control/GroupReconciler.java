@@ -8,7 +8,6 @@ import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
-import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
@@ -46,7 +45,6 @@ public final class GroupReconciler {
 
   private final int group;
   private final Router router;
-  private final DowntimeTracker downtime;
 
   /**
    * The nodes that have led since this one began to stop. Those that gave the lead up are probably
@@ -56,12 +54,9 @@ public final class GroupReconciler {
 
   private long eagerTicks;
 
-  private long savedVersion;
   private @Nullable Term term;
 
-  public GroupReconciler(
-      int group, Router router, boolean newlyBootstrapped, long dropAbsentAfterMillis) {
-    this.downtime = new DowntimeTracker(dropAbsentAfterMillis);
+  public GroupReconciler(int group, Router router, boolean newlyBootstrapped) {
     this.group = group;
     this.router = router;
     this.eagerTicks = newlyBootstrapped ? router.timings().control().eagerTicks : 0;
@@ -122,15 +117,10 @@ public final class GroupReconciler {
     term = null;
   }
 
-  /** The router's view can be newer than the one that this node has on its disk. */
-  public void noteSavedView(long version) {
-    savedVersion = version;
-  }
-
   public void tick(Log<?, ?> log, boolean stopping) {
     eagerTicks = Math.max(0, eagerTicks - 1);
     var info = router.view().getGroups(group);
-    downtime.tick(router.view(), info.getReplicasList());
+
     // A shard that resharding adds is new until its parent has found its copy complete.
     log.setNewGroup(Groups.shardOfGroup(group) >= Groups.shardCount(router.view()));
 
@@ -148,21 +138,22 @@ public final class GroupReconciler {
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);
     }
-    // Two voters take the third back before one of them stops, and must be told which that is.
-    if (!stopping || log.report().voters().size() == 2) {
+    if (!stopping) {
       reconcileMembers(log, now, info);
     }
-    downtime.down().forEach(log::noteDown);
+    for (var node : info.getReplicasList()) {
+      if (!Views.isUp(router.view(), node)) {
+        log.noteDown(node);
+      }
+    }
     if (!stopping && !info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
   }
 
-  /** Carries out a move, drops a voter that stays down, or adds such a voter again. */
+  /** Carries out a move, or adds a voter again that an earlier release had dropped. */
   private void reconcileMembers(Log<?, ?> log, Term now, GroupInfo info) {
-    var absent = downtime.overdue(log.report().voters());
-    boolean owesReport = info.getMoving() || isArrivalIndexWrong(log, info);
-    if (!owesReport && absent.isEmpty() && hasArrived(log, info)) {
+    if (!info.getMoving() && hasArrived(log, info)) {
       return;
     }
     if (!now.viewIsFresh) {
@@ -172,9 +163,7 @@ public final class GroupReconciler {
       return;
     }
     log.moveTo(info.getWantedList());
-    absent.ifPresent(log::dropAbsent);
-    boolean isSaved = info.getWantedCount() > 1 || savedVersion >= info.getSince();
-    if (owesReport && isSaved && now.reportedSince != info.getSince() && hasArrived(log, info)) {
+    if (info.getMoving() && now.reportedSince != info.getSince() && hasArrived(log, info)) {
       now.reportedSince = info.getSince();
       now.overdueAt = now.ticks + router.timings().control().heartbeatTicks;
       log.confirmMove(() -> report(log, now, info));
@@ -190,11 +179,7 @@ public final class GroupReconciler {
       now.reportedSince = 0;
       return;
     }
-    var moved = Moved.newBuilder().setGroup(group).setSince(info.getSince());
-    if (hasArrivalIndex(info)) {
-      moved.setArrivalIndex(log.report().appliedIndex()).setReplacedIndex(info.getArrivalIndex());
-    }
-    send(now, moved);
+    send(now, Moved.newBuilder().setGroup(group).setSince(info.getSince()));
   }
 
   private void send(Term now, Moved.Builder moved) {
@@ -203,26 +188,6 @@ public final class GroupReconciler {
     }
     now.pending =
         ControlRequests.control(router, ControlRequest.newBuilder().setMoved(moved), _ -> {});
-  }
-
-  private boolean hasArrivalIndex(GroupInfo info) {
-    return group != Groups.CONTROL
-        && info.getWantedCount() == 1
-        && (Views.hasEverMoved(info) || hasBeenResharded());
-  }
-
-  private boolean hasBeenResharded() {
-    var map = ShardMap.of(router.view());
-    return map.count() > map.initial() && Groups.shardOfGroup(group) < map.count();
-  }
-
-  /**
-   * The index is missing if the move or split ended under an earlier release. It is too high if an
-   * operator has trusted an old disk, which would then be refused again after each reboot.
-   */
-  private boolean isArrivalIndexWrong(Log<?, ?> log, GroupInfo info) {
-    return hasArrivalIndex(info)
-        && (info.getArrivalIndex() == 0 || info.getArrivalIndex() > log.report().appliedIndex());
   }
 
   private static boolean hasArrived(Log<?, ?> log, GroupInfo info) {

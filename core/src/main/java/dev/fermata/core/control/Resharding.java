@@ -60,7 +60,7 @@ final class Resharding {
       return "The cluster is not being restored, or cannot have so many shards.";
     }
     var refusal = addShards(draft, shards, starts);
-    draft.noteServingShards(ShardMap.MAX_SHARDS, 0);
+    draft.noteServingShards(ShardMap.MAX_SHARDS);
     return refusal;
   }
 

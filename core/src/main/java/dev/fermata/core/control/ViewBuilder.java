@@ -4,7 +4,6 @@ import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ArchiveSettings;
@@ -129,6 +128,7 @@ final class ViewBuilder {
           .clearGroupsWithoutRoom()
           .addAllGroupsWithoutRoom(reported.getGroupsWithoutRoomList())
           .setStorage(reported.getStorage())
+          .setTokenStore(reported.getTokenStore())
           .setCallsEnded(reported.getCallsEnded() && known.getDraining())
           .setWorker(reported.getWorker() && !known.getDraining());
     }
@@ -398,20 +398,8 @@ final class ViewBuilder {
     return group >= groups().size() - next.getPendingShards();
   }
 
-  /** Either half may report a split first, but only the one that has split has an index. */
-  void noteServingShards(int shards, long splitIndex) {
-    if (splitIndex > 0) {
-      noteSplitIndex(ShardMap.of(before).parentOf(shards - 1), splitIndex);
-    }
+  void noteServingShards(int shards) {
     next.setPendingShards(Math.clamp(groups().size() - 1L - shards, 0, next.getPendingShards()));
-  }
-
-  /** From now on, the shard's only replica does not lead on a disk from before its split. */
-  void noteSplitIndex(int shard, long splitIndex) {
-    var group = reportedGroup(Groups.ofShard(shard));
-    if (group.getReplicasCount() == 1 && splitIndex > group.getArrivalIndex()) {
-      next.setGroups(Groups.ofShard(shard), group.toBuilder().setArrivalIndex(splitIndex));
-    }
   }
 
   /** With null, the number of shards stays as it is. */
@@ -472,10 +460,7 @@ final class ViewBuilder {
               .clearJoining()
               .setMoving(false)
               .clearAwaitsStore()
-              .setArrivalIndex(moved.getArrivalIndex())
               .setSince(version));
-    } else if (moved.getArrivalIndex() > 0 && moved.getReplacedIndex() == group.getArrivalIndex()) {
-      next.setGroups(moved.getGroup(), group.toBuilder().setArrivalIndex(moved.getArrivalIndex()));
     }
   }
 

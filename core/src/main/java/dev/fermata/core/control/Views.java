@@ -14,6 +14,9 @@ public final class Views {
 
   static final long INITIAL_VERSION = 1;
 
+  public static final String ONE_REPLICA_TAKES_NO_NODE =
+      "a cluster with one replica of each shard takes no further node. To grow it, back it up, and restore that on three or more blank nodes";
+
   private Views() {}
 
   public static boolean isBootstrapped(View view) {

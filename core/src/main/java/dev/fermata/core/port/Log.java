@@ -165,14 +165,6 @@ public interface Log<C, R> {
    */
   default void noteDown(String voter) {}
 
-  /**
-   * On the leader, after {@link #moveTo}: drops this voter if it is silent and one of three. The
-   * two that remain then each have every commit, so either can reboot. {@code moveTo} adds the
-   * voter again once it answers; until then it cannot replace either. With a token store nobody is
-   * dropped, and this does what {@link #noteDown} does. Idempotent.
-   */
-  default void dropAbsent(String voter) {}
-
   /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
   void handOver(String node);
 
@@ -184,34 +176,10 @@ public interface Log<C, R> {
   default void setNewGroup(boolean isNew) {}
 
   /**
-   * Keeps this replica from electing itself while it is its group's only voter and its disk is
-   * unproven. The disk may be from before the group moved. Call it straight after opening the log,
-   * and again to change the words.
-   *
-   * @param awaited who must be heard first, in words for an operator
+   * Makes this replica wait for {@link #trustDisk} if it is its group's only voter and its disk is
+   * unproven. Call it straight after opening the log.
    */
-  default void holdLoneVoter(String awaited) {}
-
-  /** Whether {@link #holdLoneVoter} is all that keeps this replica from leading. Cheap. */
-  default boolean isHeldAsLoneVoter() {
-    return false;
-  }
-
-  /**
-   * Ends that hold, since the group has not moved away.
-   *
-   * @param committedElsewhere the highest index that is known elsewhere to be committed, or 0. A
-   *     disk whose log ends before it is an old copy, and never elects itself
-   */
-  default void releaseLoneVoter(long committedElsewhere) {}
-
-  /** Ends that hold the other way: the disk is an old copy, and never elects itself. */
-  default void distrustLoneVoter(String why) {}
-
-  /** During that hold: the commands at the end of the log that have not been applied yet. */
-  default List<C> heldCommands() {
-    return List.of();
-  }
+  default void holdLoneVoter() {}
 
   /**
    * Trusts this replica's disk to hold everything that it ever acknowledged, as an operator asks.

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas that run on one loop. Groups are numbered from 0. */
 public interface Logs {
@@ -36,6 +37,16 @@ public interface Logs {
   /** The start id of this node's first process since its machine booted, which may be this one. */
   long boot(long start);
 
+  /** Whether this machine is known to have acknowledged nothing for a group since it booted. */
+  default boolean hasAcknowledgedNothing(int group) {
+    return false;
+  }
+
+  /** Null if the node has no token store. */
+  default @Nullable TokenStoreSetup tokenStore() {
+    return null;
+  }
+
   /**
    * Starts this node's replica of a group from whatever its disk holds: current, old or nothing.
    *
@@ -65,7 +76,7 @@ public interface Logs {
   void linkLost(String node);
 
   /**
-   * The last step of a clean stop. Leaves stop tokens with peers where replicas need them to be
+   * The last step of a clean stop. Leaves tokens in the token store, by which the replicas can be
    * proven after a reboot, and calls back when the process may end. The caller must limit its wait,
    * and end the process either way.
    */

@@ -93,14 +93,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
   private @Nullable String relayFor(String node, Packet packet) {
     boolean wantsAnswer =
         switch (packet.getBodyCase()) {
-          case REPLICATION,
-              PING,
-              SEEK,
-              ROUTE_PROBE,
-              INCREMENT,
-              PROBE,
-              IMAGE_REQUEST,
-              MEMBER_GOSSIP ->
+          case REPLICATION, PING, SEEK, ROUTE_PROBE, INCREMENT, PROBE, IMAGE_REQUEST ->
               !node.equals(self);
           default -> false;
         };

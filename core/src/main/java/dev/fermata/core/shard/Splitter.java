@@ -316,18 +316,6 @@ final class Splitter implements Server {
       return;
     }
     invariant(target.parentOf(child()) == shard.number, "shard %s is no parent", shard.number);
-    var view = shard.router.view();
-    if (view.getGroups(Groups.ofShard(shard.number)).getReplicasCount() == 1) {
-      // Once the new shard serves, the view must already rule out this shard's older disks.
-      var request = ControlRequest.newBuilder().setSplitShard(shard.number);
-      request.setSplitIndex(shard.log.report().appliedIndex());
-      pending = ControlRequests.control(shard.router, request, _ -> activateChild());
-    } else {
-      activateChild();
-    }
-  }
-
-  private void activateChild() {
     var half = ownership(child()).setCopied(shard.owned.copied());
     var step = CopyStep.newBuilder().setActivate(half).setShardTime(shard.clock.applied());
     step.setArchive(
@@ -344,9 +332,6 @@ final class Splitter implements Server {
    */
   private void report() {
     var request = ControlRequest.newBuilder().setServingShards(target.count());
-    if (child() != shard.number) {
-      request.setSplitIndex(shard.log.report().appliedIndex());
-    }
     pending = ControlRequests.control(shard.router, request, _ -> phase = Phase.SERVING);
   }
 

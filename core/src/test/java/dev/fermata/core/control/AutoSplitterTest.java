@@ -50,7 +50,7 @@ class AutoSplitterTest {
       heartbeats.onHeartbeat(heartbeat.build(), () -> {});
       var draft = new ViewBuilder(view);
       splitter.enterInto(draft, millis);
-      draft.noteServingShards(ShardMap.MAX_SHARDS, 0);
+      draft.noteServingShards(ShardMap.MAX_SHARDS);
       view = draft.build();
     }
     return Groups.shardCount(view);

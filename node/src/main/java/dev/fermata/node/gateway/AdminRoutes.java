@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.Founding;
 import dev.fermata.core.control.AutoSplitter;
 import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.rpc.Outcome;
@@ -109,14 +110,18 @@ record AdminRoutes(
    * backup has been restored into it.
    */
   private void bootstrap(Exchange exchange) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("peers", "shards", "replicas", "origin"));
+    var form =
+        JsonBody.ofBody(
+            exchange.body(), List.of("peers", "shards", "replicas", "origin", "requireTokenStore"));
     var peers =
         form.items("peers").stream().map(peer -> Address.parse(JsonBody.text("peers", peer)));
     admin.bootstrap(
-        peers.map(Address::toString).toList(),
-        form.has("shards") ? form.count("shards", 1, ShardMap.MAX_SHARDS) : null,
-        form.count("replicas", 3, MAX_REPLICAS),
-        form.has("origin") ? Backups.parse(form.text("origin")) : null,
+        new Founding(
+            peers.map(Address::toString).toList(),
+            form.has("shards") ? form.count("shards", 1, ShardMap.MAX_SHARDS) : null,
+            form.count("replicas", 3, MAX_REPLICAS),
+            form.has("origin") ? Backups.parse(form.text("origin")) : null,
+            form.has("requireTokenStore") && form.flag("requireTokenStore")),
         exchange.answering(id -> json -> json.writeStringField("id", id)));
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.cluster.ClusterMap;
 import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.cluster.SetupWarnings;
 import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.home.state.Starvation;
@@ -291,6 +292,7 @@ final class Documents {
           json.writeBooleanField("readOnly", view.getWriteMode().getReadOnly());
           writeTexts(json, "preferredZones", view.getPreferredZonesList());
           json.writeBooleanField("restoring", view.getRestoring());
+          writeTexts(json, "warnings", SetupWarnings.of(view));
           writeIfAny(json, "origin", view.hasOrigin() ? Backups.text(view.getOrigin()) : "");
           json.writeArrayFieldStart("nodes");
           for (var node : view.getNodesList()) {

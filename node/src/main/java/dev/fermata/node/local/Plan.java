@@ -87,8 +87,11 @@ public record Plan(
     require(List.of(1, 3, 5).contains(replicas), "A shard has 1, 3 or 5 replicas.");
     require(
         replicas <= nodes,
-        "%d replicas need as many nodes, but there are %d. Add nodes, or ask for fewer replicas."
+        "%d replicas need as many nodes, but there are %d. Use one node, or at least as many nodes as replicas."
             .formatted(replicas, nodes));
+    require(
+        replicas > 1 || nodes == 1,
+        "One replica is for a cluster of one node. Use three replicas on three or more nodes.");
     require(port >= 0 && port + 2L * nodes <= 65_536, "Each node needs two ports below 65536.");
     require(!hosts.isEmpty(), "A cluster needs at least one host.");
   }

@@ -37,7 +37,6 @@ import dev.fermata.node.transport.Descriptors;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
-import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.warmup.Warmup;
 import java.io.IOException;
@@ -201,16 +200,13 @@ final class Node {
     loop.execute(
         () -> {
           var network = transport.endpoint(index);
-          var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
-          var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
+
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop));
           logs.countWith(replicaMetrics);
           if (options.tokenStore != null) {
             var tokens =
                 new TokenStore(stores.on(loop), options.tokenStore, this::clusterId, options.id);
             logs.keepTokensIn(tokens);
-            if (index == 0) {
-              tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
-            }
           }
           var http = callTransportFor(loop);
           CallTransport callTransport = tracing == null ? http : tracing.around(http);

@@ -112,35 +112,18 @@ final class Options {
   Duration rebuildAfter = Duration.ofMillis(ControlTimings.REBUILD_AFTER_MILLIS);
 
   /**
-   * Lets any majority go on after all nodes have stopped cleanly and rebooted, where it would wait
-   * for the last. It is off because it needs a store. Turn it on wherever machines are replaced
-   * often, as on Kubernetes. See journal/evictions.md.
+   * Lets a cluster go on after most of its nodes have rebooted, where it would wait for an
+   * operator. It has no default because only the operator knows a place that all nodes share, so
+   * {@code init} insists on it. See journal/proving-disks.md.
    */
   @Option(
       names = "--token-store",
       paramLabel = "URL",
       description = {
-        "Where a node that stops leaves proof that its disk is current: an s3: or file: URL.",
-        "Give all nodes the same, and never restore it to an earlier state."
+        "Where nodes keep the proof that their disks are current: an s3: or file: URL.",
+        "Give all nodes the same, apart from their data, and never restore it to an earlier state."
       })
   @Nullable String tokenStore;
-
-  /**
-   * Lets a group go on by itself after a reboot, where it would wait for a node that is gone. The
-   * time that this saves was not measured. It is off because an old copy of a disk then loses
-   * acknowledged commits. Turn it on only if no disk can ever come back from a snapshot. See
-   * journal/identity.md and journal/limits/T16-trusted-disks.md.
-   */
-  @Option(
-      names = "--trust-disk-after",
-      paramLabel = "TIME",
-      converter = Durations.class,
-      description = {
-        "After a reboot, count an undamaged disk once this long has passed without proof that it"
-            + " is current. If it is an old copy, acknowledged commits can be lost.",
-        "Give all nodes the same value. Default: wait for proof."
-      })
-  @Nullable Duration trustDiskAfter;
 
   @Option(
       names = "--journal-retention",
@@ -326,11 +309,6 @@ final class Options {
       throw new IllegalArgumentException("A sandbox needs at least 64 MiB of heap and 1s of CPU.");
     }
     return new MemoryPlan(limitBytes, heapBytes, lanes().count(), heap);
-  }
-
-  /** Returns 0 if a disk is never trusted without proof. */
-  long trustDiskAfterMillis() {
-    return trustDiskAfter == null ? 0 : Math.max(1, trustDiskAfter.toMillis());
   }
 
   boolean runsWarmup() {

@@ -705,7 +705,15 @@ paths:
                   minimum: 1
                   maximum: 1024
                   description: Without it there are 8, and the cluster adds more as it grows.
-                replicas: { type: integer, enum: [1, 3, 5], default: 3 }
+                replicas:
+                  type: integer
+                  enum: [1, 3, 5]
+                  default: 3
+                  description: One replica is only for a cluster of one node.
+                requireTokenStore:
+                  type: boolean
+                  default: false
+                  description: Refuse several nodes that have no token store. A store that they have is marked either way.
                 origin:
                   type: string
                   description: >-
@@ -1627,6 +1635,10 @@ components:
         initialShards:
           type: integer
           description: The shards that it was founded with. Linear hashing needs this to find a key's shard.
+        warnings:
+          type: array
+          items: { type: string }
+          description: What an operator should change in how the cluster is set up.
         nodes:
           type: array
           items:

@@ -18,10 +18,8 @@ public enum ReplicaEvent {
   SUPERSEDED,
   /** This replica has been proven by the token of its clean stop. */
   TOKEN_REDEEMED,
-  /** This leader has dropped a voter that stayed away, which leaves two. */
-  ABSENT_VOTER_DROPPED,
-  /** This leader has named the three voters that are left, since two of five stayed away. */
-  SURVIVORS_NAMED,
-  /** This replica has trusted its disk without proof, as the operator's option allows. */
-  DISK_TRUSTED
+  /**
+   * This leader has named the bare majority of voters that is left, since the others stayed away.
+   */
+  SURVIVORS_NAMED
 }

@@ -32,29 +32,14 @@ public enum Rule {
   /** A token proves only one start, since a copy of the stopped disk has the same token. */
   TOKEN_IS_SPENT,
   /**
-   * A stale deposit is ignored, since the network may deliver it again after the token is spent.
-   */
-  DEPOSIT_IS_FRESH,
-  /**
    * A new incarnation drops the token, or a disk copy made during the admission would have both.
    */
   NEW_INCARNATION_DROPS_TOKEN,
-  /**
-   * A replica that is proven again drops the tokens it holds, as it may have forgotten spending
-   * them.
-   */
-  OLD_HOLDER_DROPS_TOKENS,
-  /** Only the machine that stopped can do with one holder, or two copies could each ask one. */
-  UNMARKED_DISK_NEEDS_ALL_HOLDERS,
-  /** A proxy takes all its token's holders, since any one of them may have given the token back. */
-  PROXY_NEEDS_ALL_HOLDERS,
   /** A proxy refuses the candidates that the stopped replica's log would refuse. */
   PROXY_COMPARES_LOGS,
-  /** A proxy ends with its incarnation, since its node may be admitted behind the holder's back. */
+  /** A proxy ends with its incarnation, since its node may be admitted behind the store's back. */
   PROXY_IS_FENCED,
-  /** A replica gets its holder's term and fences with its token, since its proxy promised those. */
-  REDEEMER_FOLLOWS_ITS_PROXY,
-  /** The same for a token in the store, with what its proxy has promised there. */
+  /** A replica gets with its token the term and the fences that its proxy has promised. */
   REDEEMER_FOLLOWS_THE_STORE,
   /**
    * One survivor and two absentees elect nobody, since the other two may have replaced that one.
@@ -83,7 +68,7 @@ public enum Rule {
    * A replica that left and was added again refuses the candidates that its old log would refuse.
    */
   RETURNER_REMEMBERS,
-  /** With a token store, old disks of members that have left are not unanimous among themselves. */
+  /** Old disks of members that have left are not unanimous among themselves. */
   UNANIMITY_ASKS_FOR_THE_LAST_MOVE,
   /** An operator's trust in a disk covers one loss, and ends when the group commits again. */
   TRUST_IS_SPENT,

@@ -17,8 +17,6 @@ import java.util.Set;
  *     long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often a busy group's state is made durable, which bounds a restart's
  *     replay
- * @param trustDiskAfterMillis how long a replica waits for proof before it trusts an undamaged
- *     disk; 0 for ever. Anything else gives up the protection against old copies
  */
 public record Settings(
     int batchBytes,
@@ -28,17 +26,16 @@ public record Settings(
     long copyBytesPerSecond,
     long saveMillis,
     long flushMillis,
-    long trustDiskAfterMillis,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
       new Settings(
-          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, 0, EnumSet.allOf(Rule.class));
+          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 0, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -48,14 +45,6 @@ public record Settings(
   public Settings without(Rule rule) {
     var remaining = EnumSet.copyOf(rules);
     remaining.remove(rule);
-    return with(trustDiskAfterMillis, remaining);
-  }
-
-  public Settings withTrustDiskAfter(long millis) {
-    return with(millis, rules);
-  }
-
-  private Settings with(long trustAfterMillis, Set<Rule> enforced) {
     return new Settings(
         batchBytes,
         cachedLogBytes,
@@ -64,7 +53,6 @@ public record Settings(
         copyBytesPerSecond,
         saveMillis,
         flushMillis,
-        trustAfterMillis,
-        enforced);
+        remaining);
   }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
+import dev.fermata.core.port.TokenStoreSetup;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.schema.Candidacy;
@@ -26,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * naming of survivors holds, and knows where each group last moved.
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
- * a write that arrives late cannot bring back a token that has been spent.
+ * a write that arrives late cannot bring back a token that has been spent. And what is absent from
+ * a place counts for nothing unless the place has the {@link TokenStoreMark}.
  */
-public final class TokenStore {
+public final class TokenStore implements TokenStoreSetup {
   public enum Verdict {
     /** Two of the survivors are enough as witnesses, so no quorum may do without two of them. */
     UPHELD,
@@ -62,6 +64,9 @@ public final class TokenStore {
     }
   }
 
+  private static final Token NO_TOKEN = new Token("no token", StoredProxy.getDefaultInstance());
+  private static final Candidacy NO_MOVE = Candidacy.getDefaultInstance();
+
   private final ObjectStores stores;
   private final String url;
   private final Supplier<String> cluster;
@@ -77,19 +82,37 @@ public final class TokenStore {
     this.node = node;
   }
 
-  /** Reads from the store, which shows a mistake early and readies its client for a quick stop. */
-  public void probe(Consumer<String> failed) {
-    stores.use(url, store -> store.get("tokens/probe") != null, _ -> {}, failed);
+  @Override
+  public void mark(String id, Consumer<String> then, Consumer<String> failed) {
+    stores.use(url, store -> TokenStoreMark.write(store, id), then, failed);
+  }
+
+  @Override
+  public void check(Consumer<String> then, Consumer<String> failed) {
+    stores.use(url, TokenStoreMark::check, then, failed);
+  }
+
+  @Override
+  public void checkRights(Consumer<String> failed) {
+    stores.use(url, TokenStoreMark::tryConditionalWrites, _ -> {}, failed);
   }
 
   /**
    * Replaces the replica's earlier token, and ends its proxy. If it did, it calls back with what
    * that has promised. Try each token only once.
+   *
+   * <p>The read and the write are separate steps, and only a caller that is still waiting takes the
+   * second. Otherwise an attempt that had been given up could run late, and replace a later token.
    */
   public void deposit(
       int group, long token, Consumer<Optional<StoredProxy>> then, Consumer<String> failed) {
     String name = nameOf(group, node);
-    stores.use(url, store -> replace(store, name, left(token)), then, failed);
+    stores.use(
+        url,
+        store -> Optional.ofNullable(read(store, name, NO_TOKEN.bytes())),
+        earlier ->
+            stores.use(url, store -> replace(store, name, earlier, left(token)), then, failed),
+        failed);
   }
 
   /**
@@ -161,7 +184,8 @@ public final class TokenStore {
    */
   public void register(int group, long naming, Runnable then, Consumer<String> failed) {
     String name = registrationOf(group, naming);
-    stores.use(url, store -> store.create(name, "open\n".getBytes(UTF_8)), _ -> then.run(), failed);
+    byte[] content = "open\n".getBytes(UTF_8);
+    stores.use(url, store -> marked(store).create(name, content), _ -> then.run(), failed);
   }
 
   /** Records a verdict on a naming unless it has one, and calls back with the one that it has. */
@@ -181,7 +205,7 @@ public final class TokenStore {
                 "it is not the store that the group's leader had, or is not mounted", null);
           }
           byte[] content = wanted.name().getBytes(UTF_8);
-          store.create(name, content);
+          (naming.getRegistered() ? store : marked(store)).create(name, content);
           requireRefusal(store, name, content);
           return Verdict.valueOf(new String(requireNonNull(store.get(name)), UTF_8));
         },
@@ -192,7 +216,7 @@ public final class TokenStore {
   /** Calls back with the end of the group's log after its last move, or with an empty one. */
   public void readLastMove(int group, Consumer<Candidacy> then, Consumer<String> failed) {
     String name = lastMoveOf(group);
-    stores.use(url, store -> parseMove(store.get(name)), then, failed);
+    stores.use(url, store -> parseMove(read(store, name, Checksummed.seal(NO_MOVE))), then, failed);
   }
 
   /** Raises that end to at least the given one, and calls back with the result. */
@@ -202,8 +226,27 @@ public final class TokenStore {
     stores.use(url, store -> raise(store, name, end), then, failed);
   }
 
+  /**
+   * Reads an object that may not exist yet. S3 refuses that to a caller without the right to list,
+   * so after a refusal the object is created, with content that means the same as its absence.
+   */
+  private static byte @Nullable [] read(ObjectStore store, String name, byte[] blank) {
+    TokenStoreMark.require(store);
+    try {
+      return store.get(name);
+    } catch (ObjectStore.Unavailable _) {
+      TokenStoreMark.check(store); // A store that ignores conditions would overwrite the object.
+      return store.create(name, blank) ? blank : store.get(name);
+    }
+  }
+
+  private static ObjectStore marked(ObjectStore store) {
+    TokenStoreMark.require(store);
+    return store;
+  }
+
   private static Candidacy raise(ObjectStore store, String name, Candidacy end) {
-    byte[] earlier = store.get(name);
+    byte[] earlier = read(store, name, Checksummed.seal(NO_MOVE));
     Candidacy recorded = parseMove(earlier);
     if (!LogEnds.isBehind(recorded, end.getLastTerm(), end.getLast())) {
       return recorded;
@@ -215,18 +258,16 @@ public final class TokenStore {
   }
 
   private static Candidacy parseMove(byte @Nullable [] content) {
-    Candidacy end =
-        content == null
-            ? Candidacy.getDefaultInstance()
-            : Checksummed.open(content, Candidacy.parser());
+    Candidacy end = content == null ? NO_MOVE : Checksummed.open(content, Candidacy.parser());
     if (end == null) {
       throw new ObjectStore.Unavailable("its record of a move is damaged", null);
     }
     return end;
   }
 
-  private static Optional<StoredProxy> replace(ObjectStore store, String name, String line) {
-    byte[] earlier = store.get(name);
+  private static Optional<StoredProxy> replace(
+      ObjectStore store, String name, Optional<byte[]> found, String line) {
+    byte[] earlier = found.orElse(null);
     Token next = Token.parse(earlier).endedBy(line);
     return write(store, name, earlier, next.bytes()) ? Optional.of(next.stored) : Optional.empty();
   }
@@ -240,7 +281,7 @@ public final class TokenStore {
   }
 
   /** Creates an object that exists, since some services accept a write whatever its condition. */
-  private static void requireRefusal(ObjectStore store, String name, byte[] content) {
+  static void requireRefusal(ObjectStore store, String name, byte[] content) {
     if (store.create(name, content)) {
       throw new ObjectStore.Unavailable("it ignores the conditions of writes", null);
     }

@@ -17,7 +17,6 @@ import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -229,22 +228,8 @@ public final class DurableLog {
     write();
   }
 
-  /**
-   * Marks this replica as proven. If it was not, drops the tokens that it holds for peers, since an
-   * old disk may have tokens that were spent later.
-   */
+  /** Records that this disk has all that its node has ever acknowledged. */
   public void prove() {
-    if (!isProven() && host.enforces(Rule.OLD_HOLDER_DROPS_TOKENS)) {
-      head.clearHeldTokens();
-    }
-    proveByToken();
-  }
-
-  /**
-   * Marks this replica as proven, because its own token was redeemed. It keeps the tokens of its
-   * peers: none was spent after the stop, and no other start can redeem that token.
-   */
-  public void proveByToken() {
     head.setStanding(Standing.PROVEN).clearTombstone().clearOwnToken();
     raiseFence(host.self, incarnation());
     write();
@@ -257,8 +242,8 @@ public final class DurableLog {
   }
 
   /**
-   * Sets the incarnation, and voids this replica's token, which is valid only for the old one. Its
-   * keeper stays known, since it has not given the token up.
+   * Sets the incarnation, and voids this replica's token, which is valid only for the old one. A
+   * void token remains, as a reminder that the store has not given it up.
    */
   public void setIncarnation(long incarnation) {
     head.setIncarnation(incarnation);
@@ -274,7 +259,8 @@ public final class DurableLog {
   }
 
   /** From now on this disk is proven by the token, and no longer by its machine's mark. */
-  public void stopWith(StopToken token, Runnable durable) {
+  public void stopWith(long value, Runnable durable) {
+    var token = StopToken.newBuilder().setValue(value).build();
     head.setOwnToken(token.toBuilder().setNeedsMark(true));
     if (host.enforces(Rule.TOKEN_REPLACES_MARK)) {
       head.setStanding(Standing.UNPROVEN);
@@ -285,22 +271,6 @@ public final class DurableLog {
           head.setOwnToken(token);
           write().waiters.add(durable);
         });
-  }
-
-  public List<StopToken> heldTokens() {
-    return head.getHeldTokensCount() == 0 ? Collections.emptyList() : head.getHeldTokensList();
-  }
-
-  /** Keeps a node's token, in place of any earlier one. */
-  public void hold(StopToken token) {
-    dropTokenOf(token.getNode());
-    head.addHeldTokens(token);
-  }
-
-  public void dropTokenOf(String node) {
-    var others = head.getHeldTokensList().stream().filter(t -> !t.getNode().equals(node)).toList();
-    head.clearHeldTokens().addAllHeldTokens(others);
-    write();
   }
 
   /** Does nothing if the node's fence is that high already. */

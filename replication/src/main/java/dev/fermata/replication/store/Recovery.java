@@ -53,14 +53,20 @@ public final class Recovery {
     bootstraps = bootstrap && found == null && reached == StateStore.GENESIS;
     if (found != null && !Tombstones.isTombstone(found)) {
       head = found.toBuilder().clearInherited();
+      if (!found.getOwnToken().getHolder().isEmpty()) {
+        head.clearOwnToken(); // No peer holds tokens any longer, so this disk is just unproven.
+      }
       checkMark(found);
     } else {
       head = LogHead.newBuilder().setFloor(reached).setLast(reached).setLastTerm(reachedTerm);
       if (found != null) {
         head.setTombstone(found.getTombstone()).setFences(found.getFences());
       }
+      Mark mark = host.disk.mark(group);
       if (!bootstraps) {
         lose(reached == StateStore.GENESIS ? EMPTY : "its log is missing");
+      } else if (mark != null) {
+        head.setInherited(mark);
       }
     }
   }
@@ -92,10 +98,7 @@ public final class Recovery {
       head.setInherited(mark);
       return;
     }
-    if (found.hasOwnToken() && host.enforces(Rule.UNMARKED_DISK_NEEDS_ALL_HOLDERS)) {
-      head.setOwnToken(head.getOwnToken().toBuilder().clearMarked());
-    }
-    if (found.getOwnToken().getNeedsMark() && host.enforces(Rule.TOKEN_MOVES_ONLY_AFTER_ITS_MARK)) {
+    if (head.getOwnToken().getNeedsMark() && host.enforces(Rule.TOKEN_MOVES_ONLY_AFTER_ITS_MARK)) {
       head.setOwnToken(head.getOwnToken().toBuilder().clearValue());
     }
     if (mark != null && !MarkOrder.mayFollow(found, mark)) {

@@ -18,8 +18,7 @@ class GroupReconcilerTest {
 
   private final ControlHarness stage = new ControlHarness();
   private final ScriptedLog<String, String> log = new ScriptedLog<>();
-  private final GroupReconciler reconciler =
-      new GroupReconciler(GROUP, stage.router, false, 20_000);
+  private final GroupReconciler reconciler = new GroupReconciler(GROUP, stage.router, false);
 
   @BeforeEach
   void electedWithAViewInWhichCIsToJoin() {
@@ -50,41 +49,15 @@ class GroupReconcilerTest {
     assertThat(stage.asked.getLast().request().getMoved().getSince()).isEqualTo(2);
   }
 
-  /** After a reboot, a move that has ended and that its disk never knew of proves that disk old. */
   @Test
-  void aLoneVoterReportsAMoveOnlyOnceItsNodeHasSavedTheViewThatBeganIt() {
-    stage.answer(0, ControlResponse.newBuilder().setView(moving(5, "a")));
-    log.voters = List.of("a");
-    reconciler.noteSavedView(4);
-    tick();
-    assertThat(log.confirmations).isEmpty();
-
-    reconciler.noteSavedView(5);
-    tick();
-    assertThat(log.confirmations).hasSize(1);
-  }
-
-  @Test
-  void itDropsAVoterThatStaysDownWhoeverLedMeanwhileAndThenWantsItBack() {
+  void itReportsAVoterThatIsDownAndWantsBackOneThatAnEarlierReleaseDropped() {
     var voters = List.of("a", "b", "x");
     var view = View.newBuilder().setVersion(9).addGroups(GroupInfo.getDefaultInstance());
     view.addGroups(GroupInfo.newBuilder().addAllWanted(voters).addAllReplicas(voters));
     voters.forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id).setUp(!id.equals("x"))));
     stage.answer(0, ControlResponse.newBuilder().setView(view));
-    for (int i = 0; i < 190; i++) {
-      tick();
-    }
-    assertThat(log.dropped).isEmpty();
-
-    var machine = reconciler.watching(new Idle());
-    machine.follow();
-    machine.lead(8);
-    for (int i = 0; i < 10; i++) {
-      tick();
-    }
-    stage.answer(stage.asked.size() - 1, ControlResponse.newBuilder());
     tick();
-    assertThat(log.dropped).containsExactly("x");
+    assertThat(log.down).containsExactly("x");
 
     log.voters = List.of("a", "b");
     log.targets.clear();

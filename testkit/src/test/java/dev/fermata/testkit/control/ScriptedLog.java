@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedLog<C, R> implements Log<C, R> {
   final List<List<String>> targets = new ArrayList<>();
   final List<Runnable> confirmations = new ArrayList<>();
-  final List<String> dropped = new ArrayList<>();
+  final List<String> down = new ArrayList<>();
   List<String> voters = List.of("a", "b", "x");
   boolean proven = true;
   @Nullable LastEntry lastEntry;
@@ -22,8 +22,8 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   }
 
   @Override
-  public void dropAbsent(String voter) {
-    dropped.add(voter);
+  public void noteDown(String voter) {
+    down.add(voter);
   }
 
   @Override

@@ -14,7 +14,6 @@ class PoisonTest {
   @ValueSource(
       strings = {
         "request { control { moved { group: -1 } } }",
-        "request { control { split_shard: -5 split_index: 9 } }",
         "request { home { append { workflow: 'po2' attempt { term: 9 } } } }",
         "request { home { append { workflow: 'po2' parts { shard: 1 } parts { shard: 1 } } } }",
         """

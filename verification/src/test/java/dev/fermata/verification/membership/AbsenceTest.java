@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** With the default times, under load, and with no spare node. */
+/** With the default times and a token store, under load, and with no spare node. */
 class AbsenceTest {
   @ParameterizedTest
   @CsvSource({"n1, n2", "n2, n3", "n3, n1"})
   void aPowerCutHalfAMinuteAfterADeathNeedsNoOperator(String dead, String rebooted) {
-    var fleet = Fleet.founded(1, 3, 4, 3);
+    var fleet = Fleet.withTokenStore(3, 4);
     var load = new Load(fleet);
     fleet.kill(dead);
     fleet.scheduler.runFor(30_000);

@@ -78,7 +78,6 @@ class ArchiveModesTest {
         (to, packet) ->
             to.equals(name)
                 && (packet.hasGossip()
-                    || packet.hasMemberGossip()
                     || packet.getResponse().hasControl()
                     || (packet.hasReplication() && packet.getGroup() == Groups.CONTROL));
     setMode(old, Mode.STANDBY);

@@ -14,23 +14,19 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.memory.MemoryObjects;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.Assumption;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
  * Histories that break an assumption of the promises, and that the nodes cannot tell from one in
- * which they must act as they do. journal/limits names that other history for each. Those that are
- * marked as known bugs could be told apart by another design.
+ * which they must act as they do. journal/limits names that other history for each.
  */
 class AssumptionsTest {
   private record Copy(MemoryDisk.Image disk, MemoryRecords records) {}
@@ -43,79 +39,12 @@ class AssumptionsTest {
 
   private Fleet fleet = Fleet.founded(1, 3, 1, 3);
 
-  /** Of today's replicas n1, n4 and n5, only n1 has an old disk. */
-  @Test
-  @Assumption(that = "Only a minority of disks is lost", failsWith = STALE)
-  void anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs() {
-    formerMembersReturn(() -> {});
-  }
-
-  private void formerMembersReturn(Runnable afterTheMoves) {
-    var oldN1 = copyOf("n1");
-    var oldN2 = copyOf("n2");
-    fleet.kill("n3");
-    for (var leaver : List.of("n3", "n2")) {
-      var successor = leaver.equals("n3") ? "n4" : "n5";
-      fleet.add(successor);
-      fleet.awaitThat(
-          leaver + " is empty", () -> fleet.drain(leaver).equals(new Outcome.Done<>(0)));
-    }
-    put("n1");
-    afterTheMoves.run();
-
-    fleet.cutOff.addAll(Set.of("n4", "n5"));
-    rebootOn("n1", oldN1);
-    rebootOn("n2", oldN2);
-    fleet.start("n3");
-
-    assertNoStaleRead("n1");
-  }
-
-  /** The store is told of each move. */
-  @Test
-  void norDoesItWithATokenStore() {
-    fleet = Fleet.withTokenStore(3, 1);
-    anOldDiskLosesNothingThoughTheNodesThatHaveLeftReturnWithTheirs();
-  }
-
-  @Test
-  void norIfTheStoreWasSetAfterTheMoves() {
-    formerMembersReturn(
-        () -> {
-          useAnEmptyStore();
-          for (var node : List.of("n1", "n4", "n5")) {
-            fleet.kill(node);
-            fleet.start(node);
-            fleet.scheduler.runFor(5_000);
-          }
-        });
-  }
-
-  @Test
-  @KnownBug(number = 1523, failsWith = STALE)
-  void norIfTheyFindABareMountPoint() {
-    fleet = Fleet.withTokenStore(3, 1);
-    formerMembersReturn(this::useAnEmptyStore);
-  }
-
-  private void useAnEmptyStore() {
-    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
-  }
-
   /** Only the lost disk knew of the put, so the copy looks like a sound disk after a reboot. */
   @Test
   @Assumption(that = "An only replica keeps its disk", failsWith = STALE)
   void anOldDiskOfTheOnlyNodeLosesNothing() {
     fleet = Fleet.founded(1, 1, 1, 1);
     fleet.machines.get("n1").seeds = Fleet.peers("n1");
-    rollBackTheOnlyReplica();
-  }
-
-  /** Here another node could be a witness of the put. */
-  @Test
-  @KnownBug(number = 5, failsWith = STALE)
-  void anOldDiskOfTheOnlyReplicaLosesNothing() {
-    fleet = Fleet.founded(1, 3, 1, 1);
     rollBackTheOnlyReplica();
   }
 
@@ -193,6 +122,7 @@ class AssumptionsTest {
   @Test
   @Assumption(that = "Every voter returns after a power cut", failsWith = READABLE)
   void twoOfThreeServeAfterAPowerCutOfAll() {
+    fleet = Fleet.withTokenStore(3, 1);
     put("n1");
     fleet.kill("n3");
     List.of("n1", "n2").forEach(node -> rebootOn(node, copyOf(node)));
@@ -220,21 +150,6 @@ class AssumptionsTest {
     twoOfThreeServeThoughOneRebootsJustAfterTheThirdHasDied();
   }
 
-  @Test
-  @KnownBug(number = 61, failsWith = READABLE)
-  void aNodeThatWasAwayForLongMakesAMajorityWithOneThatStayed() {
-    put("n1");
-    fleet.kill("n3");
-    fleet.scheduler.runFor(35_000);
-    put("n1", "between");
-
-    fleet.kill("n2");
-    fleet.start("n3");
-    fleet.scheduler.runFor(60_000);
-
-    assertReadable(2);
-  }
-
   /** Only a read that gets no answer fails as expected, and not one that gets a wrong answer. */
   private void assertReadable(long copies) {
     var read = copiesAt("n1");
@@ -243,11 +158,7 @@ class AssumptionsTest {
   }
 
   private void put(String node) {
-    put(node, "put");
-  }
-
-  private void put(String node, String id) {
-    Outcome<Status> outcome = fleet.await(then -> clients(node).transact(id, PUT, then));
+    Outcome<Status> outcome = fleet.await(then -> clients(node).transact("put", PUT, then));
     assertThat(outcome.toString()).contains("committed: true");
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Views;
-import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,12 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whole clusters under load, with the default times. After 20 s an absent voter is dropped. */
+/** Whole clusters under load, with the default times. */
 class EvictionsTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 5_000, 40_000})
   void theFirstOfTwoReturns(long gapMillis) {
-    var fleet = Fleet.founded(1, 3, 4, 3);
+    var fleet = withTokenStore(3);
     var load = new Load(fleet);
     fleet.evict("n3");
     fleet.scheduler.runFor(gapMillis);
@@ -76,7 +75,7 @@ class EvictionsTest {
 
   @Test
   void oneLosesPowerLongAfterAnothersLogBeganToHangInAQuietCluster() {
-    var fleet = Fleet.founded(1, 3, 3, 3);
+    var fleet = Fleet.withTokenStore(3, 3);
     var followers = new ArrayList<>(fleet.machines.keySet());
     var leader = fleet.overview().sequencer().leader();
     followers.remove(leader);
@@ -94,11 +93,11 @@ class EvictionsTest {
     assertThat(fleet.overview().shards()).allMatch(shard -> shard.leader() != null);
   }
 
-  /** Had n3 been killed, it would have its mark. Both n4 and n5 hold its token. */
+  /** Without a token store, a clean stop keeps the mark. */
   @Test
   void withTwoOfFiveDownACleanStopSurvivesThePowerCutOfAnother() {
     for (var other : List.of("n4", "n5")) {
-      var fleet = Fleet.founded(1, 5, 1, 5);
+      var fleet = Fleet.founded(1, 5, 4, 5);
       var load = new Load(fleet);
       Stream.of("n1", "n2").forEach(fleet::kill);
       fleet.stopCleanly("n3");
@@ -109,11 +108,9 @@ class EvictionsTest {
     }
   }
 
-  /** Had n2 been killed, it would have its mark. */
   @Test
-  @KnownBug(number = 1108, failsWith = "n1, which holds its token")
   void andTheLossOfAllWhoWereUpAtThatStop() {
-    loseAllWhoSawAStop(Fleet.founded(1, 3, 1, 3));
+    loseAllWhoSawAStop(Fleet.founded(1, 3, 4, 3));
   }
 
   @Test

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.Settings;
+import dev.fermata.core.control.InitialView;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Isolation;
+import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
@@ -69,7 +71,7 @@ final class Fleet {
   dev.fermata.replication.host.Settings replication = dev.fermata.replication.host.Settings.DEFAULT;
   Consumer<Packet> observer = _ -> {};
 
-  /** Where the nodes that start from now on keep their stop tokens, if anywhere. */
+  /** Where the nodes that start from now on keep their tokens, if anywhere. */
   MemoryObjects tokenStore;
 
   /** The outside services, as each lane reaches them. */
@@ -92,6 +94,7 @@ final class Fleet {
     this.shardSettings = shardSettings;
     scheduler = new Scheduler(seed);
     random = scheduler.newRandom();
+
     network = new MemoryNetwork(scheduler);
     network.setConditions(
         (from, to, packet) -> {
@@ -111,11 +114,16 @@ final class Fleet {
   /** Every node has a replica of each shard. */
   static Fleet withTokenStore(int nodes, int shards) {
     var fleet = new Fleet(1, 0);
-    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
+    fleet.useANewTokenStore();
     IntStream.rangeClosed(1, nodes).forEach(i -> fleet.add("n" + i));
-    fleet.found("n1", shards, nodes);
+    assertThat(fleet.found("n1", shards, nodes)).isInstanceOf(Outcome.Done.class);
     fleet.awaitRest();
     return fleet;
+  }
+
+  /** It is empty, and so has no mark until a founding writes one. */
+  void useANewTokenStore() {
+    tokenStore = new MemoryObjects(scheduler, scheduler.newRandom());
   }
 
   private long[] delaysMicros(String from, String to) {
@@ -223,8 +231,33 @@ final class Fleet {
   }
 
   Outcome<String> found(String at, int shards, int replicas) {
+    if (replicas == 1 && machines.size() > 1) {
+      return foundAsEarlierReleasesDid(shards);
+    }
     var peers = peers(machines.keySet().toArray(String[]::new));
     return await(then -> admin(at).bootstrap(peers, shards, replicas, then));
+  }
+
+  /** Several nodes with one replica can no longer be founded, but such clusters still run. */
+  private Outcome<String> foundAsEarlierReleasesDid(int shards) {
+    var founders = machines.keySet().stream().sorted().map(this::asFounder).toList();
+    var view = InitialView.of("00000000000000c1", founders, shards, 1);
+    for (var founder : founders) {
+      var gossip = Gossip.newBuilder().setSender(founder).setView(view).setAnswer(true);
+      var router = node(founder.getId()).lane(0).router();
+      router.send(founder.getId(), Packet.newBuilder().setGossip(gossip).build());
+    }
+    awaitThat("all have joined", () -> founders.stream().allMatch(this::hasJoined));
+    return new Outcome.Done<>(view.getCluster());
+  }
+
+  private NodeInfo asFounder(String id) {
+    var self = Settings.of(machines.get(id).info, List.of(), LANES).self();
+    return self.toBuilder().setBootstrapStart(node(id).lane(0).router().self().getStart()).build();
+  }
+
+  private boolean hasJoined(NodeInfo node) {
+    return node(node.getId()).view().getVersion() > 0;
   }
 
   Outcome<Integer> drain(String id) {

@@ -47,7 +47,19 @@ class FoundingTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void rivalFoundingsOnABadNetworkMakeOneCluster(long seed) {
-    var fleet = new Fleet(seed, 3);
+    foundThreeTimesAtOnce(new Fleet(seed, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void soTheyDoWithATokenStore(long seed) {
+    var fleet = new Fleet(seed, 0);
+    fleet.useANewTokenStore();
+    List.of("n1", "n2", "n3").forEach(fleet::add);
+    foundThreeTimesAtOnce(fleet);
+  }
+
+  private static void foundThreeTimesAtOnce(Fleet fleet) {
     fleet.loss = 0.2;
     var outcomes = new ArrayList<Outcome<String>>();
     for (var id : fleet.machines.keySet()) {

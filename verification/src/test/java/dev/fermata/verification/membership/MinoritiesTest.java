@@ -57,7 +57,7 @@ class MinoritiesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"n1", "n2"})
-  void aDroppedNodeStandsInForAnotherAMomentAfterItsReturn(String lost) {
+  void aNodeThatWasAwayForLongStandsInForAnotherAMomentAfterItsReturn(String lost) {
     found(3, 3);
     fleet.kill("n3");
     fleet.scheduler.runFor(35_000);
@@ -71,16 +71,13 @@ class MinoritiesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"n1", "n2"})
-  void aBlankNodeCuresALossWhileAnotherIsDropped(String lost) {
+  void itAlsoDoesIfItReturnsOnlyAfterTheOtherIsLost(String lost) {
     found(3, 3);
     fleet.kill("n3");
     fleet.scheduler.runFor(35_000);
     put();
     fleet.wipe(lost);
     fleet.start("n3");
-    assertWaits();
-
-    fleet.start(lost);
     assertServes();
   }
 
@@ -112,8 +109,9 @@ class MinoritiesTest {
   /** The lost node is counted as one lost disk, so this cure trusts nothing. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void soDoesABlankNodeUnderTheLostId(boolean allLostPower) {
-    found(3, 3);
+  void withATokenStoreSoDoesABlankNodeUnderTheLostId(boolean allLostPower) {
+    fleet = Fleet.withTokenStore(3, 1);
+    put();
     fleet.wipe("n3");
     cutPower("n2");
     if (allLostPower) {

@@ -103,10 +103,9 @@ class MovingTest {
     load.verify();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aClusterMovesToEntirelyNewMachines(int replicas) {
-    var fleet = Fleet.founded(1, 3, 6, replicas);
+  @Test
+  void aClusterMovesToEntirelyNewMachines() {
+    var fleet = Fleet.founded(1, 3, 6, 3);
     var load = new Load(fleet);
     var old = List.of("n1", "n2", "n3");
     List.of("n4", "n5", "n6").forEach(fleet::add);

@@ -9,57 +9,62 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A new node has been given a view by the cluster's only member, and then their link breaks. */
+/** A new node has been given a view by a member, and then its links to all members break. */
 class NewcomerTest {
-  private final Fleet fleet = Fleet.founded(1, 1, 1, 1);
+  private static final String NEW = "new";
+  private static final List<String> FIRST = List.of("n1", "n2", "n3");
+  private static final List<String> SECOND = List.of("n4", "n5", "n6");
+  private static final List<String> THIRD = List.of("n7", "n8", "n9");
+
+  private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
 
   NewcomerTest() {
-    fleet.dropped = (_, packet) -> packet.getRequest().getControl().hasHeartbeat();
-    fleet.add(MemoryNode.info("n3"), Fleet.peers("n1"));
-    assertThat(fleet.scheduler.runUntil(() -> fleet.node("n3").view().getVersion() > 0, 10_000))
+    fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().getControl().getHeartbeat().getNode().getId().equals(NEW);
+    fleet.add(MemoryNode.info(NEW), Fleet.peers("n1"));
+    assertThat(fleet.scheduler.runUntil(() -> fleet.node(NEW).view().getVersion() > 0, 10_000))
         .isTrue();
-    fleet.holes.add(Set.of("n1", "n3"));
+    FIRST.forEach(member -> fleet.holes.add(Set.of(member, NEW)));
     fleet.dropped = (_, _) -> false;
   }
 
   @Test
-  void aNewNodeJoinsThoughTheOnlyMemberThatItKnewHasLeft() {
-    replaceN1();
+  void aNewNodeJoinsThoughAllMembersThatItKnewHaveLeft() {
+    replaceTheFirst();
     expectAdmitted();
   }
 
   @Test
-  void itAlsoJoinsIfItIsCutOffUntilThatMemberHasLeft() {
-    fleet.cutOff.add("n3");
+  void itAlsoJoinsIfItIsCutOffUntilThoseHaveLeft() {
+    fleet.cutOff.add(NEW);
     fleet.scheduler.runFor(60_000);
-    replaceN1();
+    replaceTheFirst();
     fleet.scheduler.runFor(60_000);
     fleet.cutOff.clear();
     expectAdmitted();
   }
 
   @Test
-  void itAlsoJoinsIfThatMemberRestartsBeforeThereIsAnother() {
-    fleet.kill("n1");
-    fleet.start("n1");
-    replaceN1();
+  void itAlsoJoinsIfThoseRestartBeforeThereAreOthers() {
+    restart(FIRST);
+    replaceTheFirst();
     expectAdmitted();
   }
 
   @Test
-  void itAlsoJoinsIfTheOtherMemberRestartsAfterThatOneHasLeft() {
-    fleet.cutOff.add("n3");
-    replaceN1();
-    fleet.kill("n2");
-    fleet.start("n2");
+  void itAlsoJoinsIfTheirSuccessorsRestartAfterTheyHaveLeft() {
+    fleet.cutOff.add(NEW);
+    replaceTheFirst();
+    restart(SECOND);
     fleet.cutOff.clear();
     expectAdmitted();
   }
 
   @Test
   void itAlsoJoinsIfItIsCutOffForLongerThanItIsSoughtEagerly() {
-    fleet.cutOff.add("n3");
-    replaceN1();
+    fleet.cutOff.add(NEW);
+    replaceTheFirst();
     fleet.scheduler.runFor(1_500_000);
     fleet.cutOff.clear();
     expectAdmitted();
@@ -67,55 +72,66 @@ class NewcomerTest {
 
   @Test
   void oneThatIsStrandedSaysWhatItNeedsAndJoinsWithThat() {
-    fleet.cutOff.add("n3");
-    replaceN1();
+    fleet.cutOff.add(NEW);
+    replaceTheFirst();
     fleet.scheduler.runFor(1_500_000);
     fleet.cutOff.clear();
-    List<String> reasons = fleet.await(fleet.admin("n3")::whyNotReady);
+    List<String> reasons = fleet.await(fleet.admin(NEW)::whyNotReady);
     assertThat(reasons).anyMatch(reason -> reason.contains("a live one in --seeds"));
 
-    fleet.kill("n3");
-    fleet.machines.get("n3").seeds = Fleet.peers("n2");
-    fleet.start("n3");
+    fleet.kill(NEW);
+    fleet.machines.get(NEW).seeds = Fleet.peers("n4");
+    fleet.start(NEW);
     expectAdmitted();
   }
 
   @Test
   void itAlsoJoinsIfAllWhoFirstHeardOfItHaveLeft() {
-    fleet.cutOff.add("n3");
-    replaceN1();
+    fleet.cutOff.add(NEW);
+    replaceTheFirst();
     fleet.scheduler.runFor(1_500_000);
-    replace("n2", "n4");
+    replace(SECOND, THIRD);
     fleet.cutOff.clear();
     fleet.scheduler.runFor(120_000);
-    assertThat(Views.node(fleet.node("n4").view(), "n3")).isPresent();
+    assertThat(Views.node(fleet.node("n7").view(), NEW)).isPresent();
   }
 
   @Test
   void aNewNodeThatIsGoneIsSoughtOnlyOnceAMinute() {
-    fleet.kill("n3");
-    fleet.add(MemoryNode.info("n2"), Fleet.peers("n1"));
+    fleet.kill(NEW);
+
     fleet.scheduler.runFor(1_500_000);
 
     int[] sought = {0};
-    var address = MemoryNode.info("n3").getPeer();
+    var address = MemoryNode.info(NEW).getPeer();
     fleet.observer = packet -> sought[0] += packet.getGossip().toString().contains(address) ? 1 : 0;
     fleet.scheduler.runFor(600_000);
-    assertThat(sought[0]).as("two members call it, and name it to each other").isBetween(1, 40);
+    assertThat(sought[0]).as("three members call it, and name it to each other").isBetween(1, 60);
   }
 
   @Test
   void aBlankStrangerAtItsAddressIsLeftAlone() {
-    fleet.wipe("n3");
+    fleet.wipe(NEW);
     fleet.holes.clear();
-    fleet.machines.get("n3").seeds = Fleet.peers("n3", "n9");
-    fleet.start("n3");
+    fleet.machines.get(NEW).seeds = Fleet.peers(NEW, "n9");
+    fleet.start(NEW);
     fleet.scheduler.runFor(120_000);
-    assertThat(Views.isBootstrapped(fleet.node("n3").view())).isFalse();
+    assertThat(Views.isBootstrapped(fleet.node(NEW).view())).isFalse();
   }
 
-  private void replaceN1() {
-    replace("n1", "n2");
+  private void replaceTheFirst() {
+    replace(FIRST, SECOND);
+  }
+
+  private void restart(List<String> members) {
+    members.forEach(fleet::kill);
+    members.forEach(fleet::start);
+  }
+
+  private void replace(List<String> leavers, List<String> successors) {
+    for (int i = 0; i < leavers.size(); i++) {
+      replace(leavers.get(i), successors.get(i));
+    }
   }
 
   private void replace(String leaver, String successor) {
@@ -129,7 +145,7 @@ class NewcomerTest {
 
   private void expectAdmitted() {
     fleet.scheduler.runFor(120_000);
-    assertThat(Views.node(fleet.node("n2").view(), "n3").filter(node -> node.getUp()))
+    assertThat(Views.node(fleet.node("n4").view(), NEW).filter(node -> node.getUp()))
         .as("the new node is admitted")
         .isPresent();
   }

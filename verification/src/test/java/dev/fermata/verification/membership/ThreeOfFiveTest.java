@@ -11,7 +11,6 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.memory.MemoryObjects;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.verification.known.Assumption;
@@ -44,11 +43,12 @@ class ThreeOfFiveTest {
   }
 
   @Test
-  void theySayWhomTheyAwaitAndABlankNodeInItsPlaceBringsAllBack() {
+  void theySayWhomTheyAwaitAndWhatBringsAllBack() {
     loseTheThirdForGood();
     assertThatTheyWait();
 
     fleet.start(ABSENT);
+    RETURNING.forEach(node -> fleet.await(fleet.admin(node)::trustDisk));
     fleet.awaitRest();
 
     assertThat(keys()).hasValue(List.of("early"));
@@ -56,7 +56,7 @@ class ThreeOfFiveTest {
 
   @Test
   void withATokenStoreTheyNeedNobody() {
-    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
+    fleet.useANewTokenStore();
     loseTheThirdForGood();
 
     assertThat(keys()).hasValue(List.of("early"));
@@ -75,7 +75,7 @@ class ThreeOfFiveTest {
 
   @Test
   void soItDoesWithATokenStore() {
-    fleet.tokenStore = new MemoryObjects(fleet.scheduler, fleet.scheduler.newRandom());
+    fleet.useANewTokenStore();
     hideAPutOnTheThird();
     assertThat(keys()).isEmpty();
 

@@ -8,9 +8,6 @@ public final class ControlTimings extends TimingGroup {
    */
   public static final long SECOND_ROUND_MILLIS = 1;
 
-  /** Long enough for a restart, since a dropped voter cannot stand in for one that fails next. */
-  public static final long DROP_ABSENT_AFTER_MILLIS = 20_000;
-
   /** By default, how long a node is down before its replicas are rebuilt elsewhere. */
   public static final long REBUILD_AFTER_MILLIS = 20_000;
 

@@ -28,7 +28,7 @@ final class ControlRules {
       }
       case CREATED ->
           Rules.checkShard(Groups.shardOfGroup(request.getCreated().getGroup()), shards);
-      case SPLIT_SHARD -> Rules.checkShard(request.getSplitShard(), shards);
+
       case PERMITS -> {
         Rules.checkShard(request.getPermits().getShard(), shards);
         require(request.getPermits().getInFlight() >= 0, "a number of calls is negative");

@@ -32,7 +32,7 @@ public final class PacketValidator {
         case INCREMENT -> ControlRules.check(packet.getIncrement());
         case OFFER -> ControlRules.check(packet.getOffer());
         case GOSSIP -> ControlRules.check(packet.getGossip().getView(), view);
-        case MEMBER_GOSSIP -> ControlRules.check(packet.getMemberGossip().getView(), view);
+
         default -> {}
       }
       return true;

@@ -2,7 +2,6 @@ package dev.fermata.verification.simulation.faults;
 
 import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Clients;
@@ -21,15 +20,14 @@ import java.util.stream.Stream;
 final class Operator {
   private static final int MAX_PURCHASES = 3;
   private static final long POLL_MILLIS = 300;
+  private static final long STATUS_MILLIS = 2_000;
 
   /** How long the operator waits after the faults before trusting disks, if a machine was lost. */
   private static final long TRUST_AFTER_MILLIS = 30_000;
 
   private static final Pattern AWAITED_FOR_PROOF =
       Pattern.compile("(?:no (?:vote|word) yet from|It needs) ([^.]+)\\. .*blank node");
-  private static final Pattern HOLDER = Pattern.compile("for (\\S+), which holds its token");
-  private static final Pattern HOLDERS_OF_A_TRUSTED_DISK = Pattern.compile("but (.+) must give up");
-  private static final Pattern AWAITED = Pattern.compile("waiting to hear from (.+), or for");
+  private static final String ASKS_FOR_TRUST = "an operator must decide";
 
   private final SimulatedCluster fleet;
   private final Clients clients;
@@ -38,6 +36,7 @@ final class Operator {
   private final List<Computer> lost = new ArrayList<>();
   private int purchases;
   private boolean hasVouched;
+  private boolean watchesStatus;
 
   Operator(SimulatedCluster fleet, Clients clients, Disks disks) {
     this.fleet = fleet;
@@ -45,8 +44,12 @@ final class Operator {
     this.disks = disks;
   }
 
+  private boolean canAdd() {
+    return purchases < MAX_PURCHASES && fleet.shape.replicas() > 1;
+  }
+
   boolean add(boolean storage) {
-    if (purchases == MAX_PURCHASES) {
+    if (!canAdd()) {
       return false;
     }
     purchases++;
@@ -64,7 +67,7 @@ final class Operator {
   }
 
   boolean replace(Computer victim) {
-    if (purchases == MAX_PURCHASES || !isMember(victim) || !disks.tryLoseData(victim)) {
+    if (!canAdd() || !isMember(victim) || !disks.tryLoseData(victim)) {
       return false;
     }
     add(victim.info.getStorage());
@@ -80,46 +83,47 @@ final class Operator {
    */
   void afterFaults() {
     fleet.world.scheduler.after(TRUST_AFTER_MILLIS, this::trustDisksIfStuck);
-  }
-
-  /**
-   * A control group of one voter waits, after a reboot, for every node that it knows of. Its disk
-   * is trusted only if all the nodes that it still names are gone for good.
-   */
-  private void trustALoneVoterThatAwaitsOnlyTheGone() {
-    for (var computer : fleet.all()) {
-      var reason = computer.replicaOf(Groups.CONTROL).map(it -> it.report().waitingFor());
-      var awaited = AWAITED.matcher(reason.orElse(""));
-      if (awaited.find()
-          && disks.hasItsData(computer)
-          && gone().containsAll(List.of(awaited.group(1).split(", ")))) {
-        fleet.world.trace(() -> "the operator vouches for the lone voter " + computer);
-        computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {}));
-      }
+    if (!watchesStatus && fleet.tokenStore == null) {
+      watchesStatus = true;
+      trustDisksWhenAsked();
     }
   }
 
-  /** The ids and addresses of the machines that were switched off for good. */
-  private List<String> gone() {
-    return Stream.concat(lost.stream(), draining.stream())
-        .filter(Computer::isRetired)
-        .flatMap(computer -> Stream.of(computer.id, computer.info.getPeer()))
-        .toList();
+  /**
+   * Without a token store, a group waits for an operator once too few of its disks are proven. That
+   * is excused only if at least two machines have lost their power or their disks.
+   */
+  private void trustDisksWhenAsked() {
+    if (fleet.all().stream().filter(Computer::hasEverLostItsProof).count() > 1) {
+      fleet.all().stream()
+          .filter(disks::hasItsData)
+          .filter(this::asksForTrust)
+          .forEach(this::trust);
+    }
+    fleet.world.scheduler.after(STATUS_MILLIS, this::trustDisksWhenAsked);
+  }
+
+  private boolean asksForTrust(Computer computer) {
+    return Views.groupsOn(fleet.view(), computer.id).stream()
+        .flatMap(group -> computer.replicaOf(group).stream())
+        .anyMatch(replica -> replica.report().waitingFor().contains(ASKS_FOR_TRUST));
+  }
+
+  private void trust(Computer computer) {
+    fleet.world.trace(() -> "the operator trusts the disk of " + computer);
+    fleet.world.reach(CoveragePoint.DISK_TRUSTED);
+    computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {}));
   }
 
   private void trustDisksIfStuck() {
-    trustALoneVoterThatAwaitsOnlyTheGone();
+
     if (lost.stream().allMatch(gone -> Views.groupsOn(fleet.view(), gone.id).isEmpty())) {
       return;
     }
     var awaited = lost.stream().filter(this::isAwaitedForProof).toList();
     var needed =
         lost.stream()
-            .filter(
-                gone ->
-                    isOneOfTwoVoters(gone)
-                        || holdsAToken(gone)
-                        || (hasVouched && awaited.contains(gone)))
+            .filter(gone -> isOneOfTwoVoters(gone) || (hasVouched && awaited.contains(gone)))
             .toList();
     if (!needed.isEmpty()) {
       startBlank(needed);
@@ -131,11 +135,7 @@ final class Operator {
 
   private void vouch() {
     hasVouched = true;
-    fleet.world.trace(() -> "the operator vouches");
-    fleet.world.reach(CoveragePoint.DISK_TRUSTED);
-    fleet.all().stream()
-        .filter(disks::hasItsData)
-        .forEach(computer -> computer.runOnLane(lane -> lane.admin().trustDisk(_ -> {})));
+    fleet.all().stream().filter(disks::hasItsData).forEach(this::trust);
   }
 
   private void startBlank(List<Computer> gone) {
@@ -153,10 +153,6 @@ final class Operator {
         && fleet.all().stream().anyMatch(other -> other != gone && other.hasEverLostItsProof());
   }
 
-  private boolean holdsAToken(Computer gone) {
-    return isNamedBy(HOLDER, gone) || isNamedBy(HOLDERS_OF_A_TRUSTED_DISK, gone);
-  }
-
   private boolean isNamedBy(Pattern wait, Computer gone) {
     return reportsOfGroupsOn(gone)
         .flatMap(report -> wait.matcher(report.waitingFor()).results())
@@ -170,9 +166,9 @@ final class Operator {
   }
 
   /**
-   * A group of three that had dropped an absent voter cannot go on without either of the other two.
-   * Its report still lists three if the drop is not known to be committed. No larger group gets
-   * this help, whatever it asks for.
+   * A group of three that has dropped the voter that it replaces cannot go on without either of the
+   * other two. Its report still lists three if the drop is not known to be committed. No larger
+   * group gets this help, whatever it asks for.
    */
   private boolean isOneOfTwoVoters(Computer gone) {
     return reportsOfGroupsOn(gone)

@@ -3,7 +3,6 @@ package dev.fermata.verification.simulation.world;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.leader.HomePolicy;
-import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import java.time.Duration;
@@ -59,10 +58,13 @@ public record ClusterShape(
     var outcomeRetention = theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(7);
     var journalRetention =
         random.chance(0.5) || theme == Theme.PURGING ? Duration.ofSeconds(1) : Duration.ofDays(1);
+    int spares = random.pick(List.of(0, 0, 1, 2));
+    int workers = random.pick(List.of(0, 0, 1, 2));
+    // One replica is for one node.
     return new ClusterShape(
         replicas,
-        replicas + random.pick(List.of(0, 0, 1, 2)),
-        random.pick(List.of(0, 0, 1, 2)),
+        replicas == 1 ? 1 : replicas + spares,
+        replicas == 1 ? 0 : workers,
         random.between(1, 4),
         random.pick(List.of(1, 1, 2, 3)),
         random.chance(0.7),
@@ -133,13 +135,6 @@ public record ClusterShape(
       case 1 -> new Budgets(4, 8, 64, 16 << 10, 16, 2 << 10, 16 << 10);
       default -> Budgets.DEFAULT;
     };
-  }
-
-  /** In most runs an absent voter is dropped soon enough for that to happen during the faults. */
-  long dropAbsentAfterMillis() {
-    return rebuildAfterMillis == ControlTimings.REBUILD_AFTER_MILLIS && tinyLogs
-        ? ControlTimings.DROP_ABSENT_AFTER_MILLIS
-        : 200;
   }
 
   public Bounds bounds() {

@@ -73,7 +73,6 @@ public final class Computer {
     var settings =
         Settings.of(info, fleet.addresses(), shape.lanes(random))
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
-            .withDropAbsentAfterMillis(shape.dropAbsentAfterMillis())
             .withShard(
                 new Shard.Settings(shape.homes()).withStores(loop -> fleet.objects().on(loop)))
             .withSpeculateAfter(shape.speculateAfter())
@@ -118,8 +117,8 @@ public final class Computer {
       fleet.world.reach(CoveragePoint.SUPERSEDED, id);
     } else if (event == ReplicaEvent.TOKEN_REDEEMED) {
       fleet.world.reach(CoveragePoint.TOKEN_REDEEMED, id);
-    } else if (event == ReplicaEvent.ABSENT_VOTER_DROPPED) {
-      fleet.world.reach(CoveragePoint.VOTER_DROPPED, id);
+    } else if (event == ReplicaEvent.SURVIVORS_NAMED) {
+      fleet.world.reach(CoveragePoint.SURVIVORS_NAMED, id);
     }
   }
 

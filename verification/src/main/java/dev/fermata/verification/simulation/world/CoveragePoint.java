@@ -74,7 +74,7 @@ public enum CoveragePoint {
   DISK_RECOVERED,
   SUPERSEDED,
   TOKEN_REDEEMED,
-  VOTER_DROPPED,
+  SURVIVORS_NAMED,
   RESHARDED,
   SPLIT_BY_ITSELF,
   /** A consumer, an expiry and a schedule have done all their work. */

@@ -7,9 +7,11 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.TokenStoreSetup;
 import dev.fermata.memory.MemoryLoop;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One lane's replicas, whose machines each get a {@link MeteredStore}. */
 record MeteredLogs(Logs real, MemoryLoop loop, World world, Bounds bounds) implements Logs {
@@ -91,6 +93,16 @@ record MeteredLogs(Logs real, MemoryLoop loop, World world, Bounds bounds) imple
   public void receive(String from, int group, ByteString message) {
     loop.charge(0, message.size());
     real.receive(from, group, message);
+  }
+
+  @Override
+  public boolean hasAcknowledgedNothing(int group) {
+    return real.hasAcknowledgedNothing(group);
+  }
+
+  @Override
+  public @Nullable TokenStoreSetup tokenStore() {
+    return real.tokenStore();
   }
 
   @Override

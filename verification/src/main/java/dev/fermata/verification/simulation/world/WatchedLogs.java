@@ -7,9 +7,11 @@ import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.core.port.TokenStoreSetup;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real replicas, each of whose machines is wrapped in a {@link WatchedMachine} and listed by group.
@@ -76,6 +78,16 @@ record WatchedLogs(
   @Override
   public void receive(String from, int group, ByteString message) {
     real.receive(from, group, message);
+  }
+
+  @Override
+  public boolean hasAcknowledgedNothing(int group) {
+    return real.hasAcknowledgedNothing(group);
+  }
+
+  @Override
+  public @Nullable TokenStoreSetup tokenStore() {
+    return real.tokenStore();
   }
 
   @Override

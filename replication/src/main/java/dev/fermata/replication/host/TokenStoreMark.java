@@ -1,0 +1,66 @@
+package dev.fermata.replication.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fermata.core.port.ObjectStore;
+import dev.fermata.core.port.ObjectStore.Unavailable;
+
+/**
+ * The object that makes a place a token store. A bare mount point or a misspelt prefix is empty,
+ * and would otherwise pass for the store of a cluster whose groups have never moved.
+ *
+ * <p>Invariant: only set-up writes the mark, at an operator's request. It holds a random id, by
+ * which nodes can tell that they share one store.
+ */
+public final class TokenStoreMark {
+  private static final String NAME = "fermata-token-store";
+  private static final String PROBE = "tokens/probe";
+
+  private static final String ADVICE =
+      "If it is not mounted, or its URL is misspelt, fix that. If it is new, or was set up before marks existed, run 'fermata mark-token-store URL'";
+
+  private TokenStoreMark() {}
+
+  /** Marks a place unless it has a mark, checks it, and returns the id of the mark that it has. */
+  public static String write(ObjectStore store, String id) {
+    tryConditionalWrites(store).create(NAME, (id + "\n").getBytes(UTF_8));
+    return require(store);
+  }
+
+  /** Tries every kind of request that nodes make of a token store, and returns the mark's id. */
+  static String check(ObjectStore store) {
+    String id = require(store);
+    tryConditionalWrites(store);
+    return id;
+  }
+
+  /** Returns the mark's id, or throws if the place has none. */
+  static String require(ObjectStore store) {
+    byte[] mark;
+    try {
+      mark = store.get(NAME);
+    } catch (Unavailable e) {
+      throw new Unavailable("its mark cannot be read. %s. %s".formatted(e.getMessage(), ADVICE), e);
+    }
+    if (mark == null) {
+      throw new Unavailable("it is not marked as a token store. " + ADVICE, null);
+    }
+    return new String(mark, UTF_8).strip();
+  }
+
+  /** Returns the store, or throws if it lacks a right or a feature that nodes need. */
+  static ObjectStore tryConditionalWrites(ObjectStore store) {
+    byte[] content = "probe\n".getBytes(UTF_8);
+    try {
+      store.create(PROBE, content);
+      TokenStore.requireRefusal(store, PROBE, content);
+      store.compareAndSet(PROBE, content, content);
+      return store;
+    } catch (Unavailable e) {
+      throw new Unavailable(
+          "it needs the rights to get and put objects, and conditional writes, but: "
+              + e.getMessage(),
+          e);
+    }
+  }
+}
