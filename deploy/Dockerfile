@@ -13,7 +13,7 @@ RUN apt-get update \
   && rm -rf /var/lib/apt/lists/*
 RUN groupadd --gid 10001 fermata \
   && useradd --uid 10001 --gid 10001 --no-create-home --home-dir /var/lib/fermata fermata \
-  && install -d -o fermata -g fermata -m 0700 /var/lib/fermata
+  && install -d -o fermata -g fermata -m 0700 /var/lib/fermata /srv/fermata-tokens
 COPY --from=build /src/target/fermata /opt/fermata
 
 ENV PATH=/opt/fermata:$PATH

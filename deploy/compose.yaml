@@ -26,19 +26,19 @@ x-node: &node
 services:
   n1:
     <<: *node
-    command: node --id n1 --host n1 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --neighbours 2 --insecure
+    command: node --id n1 --host n1 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --token-store file:/srv/fermata-tokens --neighbours 2 --insecure
     ports: ["127.0.0.1:7100:7100"]
-    volumes: ["n1:/var/lib/fermata"]
+    volumes: ["n1:/var/lib/fermata", "tokens:/srv/fermata-tokens"]
   n2:
     <<: *node
-    command: node --id n2 --host n2 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --neighbours 2 --insecure
+    command: node --id n2 --host n2 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --token-store file:/srv/fermata-tokens --neighbours 2 --insecure
     ports: ["127.0.0.1:7102:7100"]
-    volumes: ["n2:/var/lib/fermata"]
+    volumes: ["n2:/var/lib/fermata", "tokens:/srv/fermata-tokens"]
   n3:
     <<: *node
-    command: node --id n3 --host n3 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --neighbours 2 --insecure
+    command: node --id n3 --host n3 --bind 0.0.0.0 --seeds n1:7101,n2:7101,n3:7101 --data /var/lib/fermata/data --token-store file:/srv/fermata-tokens --neighbours 2 --insecure
     ports: ["127.0.0.1:7104:7100"]
-    volumes: ["n3:/var/lib/fermata"]
+    volumes: ["n3:/var/lib/fermata", "tokens:/srv/fermata-tokens"]
 
   # Run by hand, once. If it ran at every start, lost volumes would silently become a new cluster.
   init:
@@ -50,3 +50,5 @@ volumes:
   n1:
   n2:
   n3:
+  # The token store, which all nodes share. Never restore it from a snapshot.
+  tokens:

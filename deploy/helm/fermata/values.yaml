@@ -19,20 +19,18 @@ security:
   # A Secret whose key 'headers' is the file for --service-headers.
   serviceHeadersSecret: ""
 
-# Such as s3://BUCKET/tokens?region=REGION. Each pod that stops leaves its stop tokens there, so after
-# all have stopped, any majority can go on. Otherwise the last pod must return too. It is off because
-# it needs a store, which must never be restored to an earlier state. See journal/evictions.md.
+# Such as s3://BUCKET/tokens?region=REGION. The pods keep there the proof that their disks are
+# current, so that the cluster goes on by itself after most of them were replaced. It is required
+# for more than one node. Never restore it to an earlier state. See docs/failures.md.
 tokenStore: ""
+# Does without a token store, and so without a bucket. It is off because the cluster then waits for
+# an operator whenever most replicas of a shard have been replaced at once. Turn it on only for a
+# trial. See journal/proving-disks.md.
+noTokenStore: false
 
 # Gives each node the zone of its machine, so that no zone holds most of a shard's replicas. Before
 # Kubernetes 1.35 that takes a ClusterRole which can read machines. Turn it off only with one zone.
 zones: true
-
-# Such as 60s. A replica with an undamaged disk then counts after that long without proof that the
-# disk is current. Leave it empty if a volume could ever come back from a snapshot: that
-# would lose commits, which is why it is off. Otherwise it spares a wait for a node that is gone,
-# whose length was not measured. See journal/limits/T16-trusted-disks.md.
-trustDiskAfter: ""
 
 # How long a pod may be away before its replicas are rebuilt on other nodes. Moving a pod and its
 # volume takes longer than restarting a process.

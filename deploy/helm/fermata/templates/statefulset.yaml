@@ -2,6 +2,9 @@
 {{- if eq (empty $security.secret) (not $security.insecure) }}
 {{- fail "Set either security.secret, which docs/containers.md shows how to make, or security.insecure=true. Without security, whoever can reach a node can run code on it." }}
 {{- end }}
+{{- if and (gt (int .Values.nodes) 1) (eq (empty .Values.tokenStore) (not .Values.noTokenStore)) }}
+{{- fail "Set either tokenStore, as docs/containers.md shows, or noTokenStore=true to wait for an operator after a full stop." }}
+{{- end }}
 {{- $scheme := include "fermata.scheme" . | upper }}
 {{- $readsMachine := include "fermata.readsMachine" . }}
 apiVersion: apps/v1
@@ -101,9 +104,6 @@ spec:
             {{- end }}
             {{- with .Values.tokenStore }}
             - {{ printf "--token-store=%s" . | quote }}
-            {{- end }}
-            {{- with .Values.trustDiskAfter }}
-            - --trust-disk-after={{ . }}
             {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}

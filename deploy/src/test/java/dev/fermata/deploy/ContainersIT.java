@@ -28,12 +28,13 @@ import org.yaml.snakeyaml.Yaml;
 
 /**
  * Runs the very command lines of the Compose file and of the chart, as processes. Each container's
- * name becomes a loopback address, and each volume a folder.
+ * name becomes a loopback address, and each volume or bucket a folder.
  */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @EnabledOnOs(value = OS.LINUX, disabledReason = "needs more than one loopback address")
 class ContainersIT {
   private static final Helm CHART = new Helm(Path.of("helm/fermata").toAbsolutePath());
+  private static final String STORE = "s3://shop/tokens?region=here";
   private static final int EXIT_ON_SIGTERM = 143;
 
   private final String subnet = "127.77." + ThreadLocalRandom.current().nextInt(256) + ".1";
@@ -42,7 +43,8 @@ class ContainersIT {
   private Processes processes;
 
   @BeforeEach
-  void prepare() {
+  void prepare() throws IOException {
+    Files.createDirectory(scratch.resolve("tokens"));
     processes = new Processes(scratch.resolve("nodes.log"));
   }
 
@@ -61,9 +63,17 @@ class ContainersIT {
         .hasMessageContaining("Set either security.secret");
     assertThatThrownBy(chart().set("security.insecure", true).set("replicas", 5)::call)
         .hasMessageContaining("replicas");
-    assertThatThrownBy(chart().set("security.insecure", true).set("trustDiskAfter", "soon")::call)
-        .hasMessageContaining("trustDiskAfter");
-    assertThat(chart().set("security.insecure", true).call()).doesNotContain("--trust-disk-after");
+  }
+
+  @Test
+  void theChartRequiresATokenStoreForSeveralNodesUnlessToldOtherwise() {
+    assertThatThrownBy(withoutStore()::call).hasMessageContaining("Set either tokenStore");
+    assertThatThrownBy(withoutStore().set("noTokenStore", true).set("tokenStore", STORE)::call)
+        .hasMessageContaining("Set either tokenStore");
+    assertThatThrownBy(withoutStore().set("tokenStore", "file:/var/lib/fermata/tokens")::call)
+        .hasMessageContaining("tokenStore");
+    assertThat(withoutStore().set("noTokenStore", true).call()).doesNotContain("--token-store");
+    assertThat(withoutStore().set("nodes", 1).call()).doesNotContain("--token-store");
   }
 
   @Test
@@ -79,7 +89,7 @@ class ContainersIT {
 
   @Test
   void theChartsPodsFormASecuredClusterAndSurviveAFullStop() throws Exception {
-    var manifests = chart().set("security.secret", "s").set("trustDiskAfter", "10m").call();
+    var manifests = chart().set("security.secret", "s").call();
     var pod =
         yaml(manifests).stream()
             .filter(it -> it.path("kind").asText().equals("StatefulSet"))
@@ -151,6 +161,8 @@ class ContainersIT {
   private String localise(String command, int node) {
     return command
         .replace("0.0.0.0", subnet + node)
+        .replace(STORE, "file:/srv/fermata-tokens")
+        .replace("/srv/fermata-tokens", scratch.resolve("tokens").toString())
         .replace("/var/lib/fermata", scratch.resolve("volume" + node).toString())
         .replace("/etc/fermata", scratch.toString());
   }
@@ -160,6 +172,14 @@ class ContainersIT {
   }
 
   private static TemplateCommand chart() {
+    return template().set("tokenStore", STORE);
+  }
+
+  private static TemplateCommand withoutStore() {
+    return template().set("security.insecure", true);
+  }
+
+  private static TemplateCommand template() {
     return CHART.template().withName("fermata").withNamespace("shop").withKubeVersion("1.35.0");
   }
 

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Helm installs the chart, and Kubernetes' real controllers act on it. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KubernetesIT {
-  private static final String RELEASE = " fermata ./chart --set security.insecure=true";
+  private static final String RELEASE =
+      " fermata ./chart --set security.insecure=true --set noTokenStore=true";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path scratch;
