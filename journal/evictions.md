@@ -1,5 +1,7 @@
 # Evictions
 
+*Parts of this were later undone: see [proving disks](proving-disks.md).*
+
 **The holder of a stop token is the stopped replica's *proxy*. With a *token store*, every clean stop leaves its token outside the cluster, and five voters that
 stay two short name their *survivors*. No timer trusts a disk.** This page continues [machines and node ids](identity.md).
 

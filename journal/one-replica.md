@@ -1,5 +1,7 @@
 # One replica is the operator's choice
 
+*Parts of this were later undone: see [proving disks](proving-disks.md).*
+
 ## The problem
 
 If a shard's only replica reboots on an old copy of its disk, it serves without the later commits (known issue 5). On a single node [nothing can tell](limits/README.md#an-old-disk-of-an-only-replica-5).

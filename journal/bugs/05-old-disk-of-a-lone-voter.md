@@ -1,6 +1,8 @@
 # 5. The old disk of a lone voter served stale reads, and acknowledged puts that were then deleted
 
-**What is left of it is a known bug, and no assumption.** In a cluster with other nodes, a witness of each commit would let the shard refuse to serve.
+**Fixed by refusing one replica on several nodes:** see [proving disks](../proving-disks.md), and `OldDisksTest`. The check that this page describes is deleted.
+
+In a cluster with other nodes, a witness of each commit would let the shard refuse to serve.
 That [was not built](../one-replica.md), and would not bring the commits back. A proof that it has no fix [was refuted](../limits/outside-witness.md#two-arguments-of-ours-that-were-wrong).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # 1108. A clean stop could be worse than a kill
 
-**Fixed while any peer that saw the stop still counts. Without a token store, the rest is open.**
+**Fixed:** no peer holds tokens any longer, so a stop without a store keeps its mark. See [proving disks](../proving-disks.md), and `EvictionsTest.andTheLossOfAllWhoWereUpAtThatStop`. The rest of this page is from before that.
 
 **Who found it.** The simulation, in seed 730101954 at `5ddb48be`. It is what [898](898-token-and-holder-wait-for-each-other.md) left.
 

@@ -1,6 +1,6 @@
 # 61. Two of three replicas are up on sound disks, and nothing can be read
 
-**[Fixed with a token store](#with-a-token-store). Without one it is open,** and can only be traded for another wait.
+**Fixed:** no absent voter is dropped any longer. See [proving disks](../proving-disks.md), and `MinoritiesTest.itAlsoDoesIfItReturnsOnlyAfterTheOtherIsLost`. The rest of this page is from before that.
 
 ## How it showed
 

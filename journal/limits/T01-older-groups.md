@@ -1,6 +1,6 @@
 # T1. Lost disks are counted by older groups too
 
-**No fix is possible. Known issue 77.**
+**Fixed by giving up the first column below:** without a token store such a group waits for an operator. See [proving disks](../proving-disks.md), and `OldDisksTest`. The rest of this page is from before that.
 
 We looked for a history in which one bad disk, and no other fault of a disk, loses a commit of a group of three or five. We found none: the rules in
 [old disks](../old-disks.md) and [machines and node ids](../identity.md) close each one that we know. That is reasoning and simulation, not a proof. What is left
