@@ -89,6 +89,8 @@ public final class ArchiveLeader {
   /** The ticket of the last cut that was opened. It starts at random, so no two leaders agree. */
   private long lastTicket;
 
+  private long markedAtMillis = Long.MIN_VALUE;
+
   public ArchiveLeader(
       int shard,
       Host host,
@@ -207,9 +209,30 @@ public final class ArchiveLeader {
           && known.getFirstImage().getSettingsSince() == mark.getSettingsSince()) {
         mark.setFirstImage(known.getFirstImage());
       }
-      // The rest of the mark's entry is applied first.
-      logMark(mark.build(), () -> loop.soon(() -> onMarked(request, reply)));
+      // The rest of the present entry is applied first.
+      Runnable marked = () -> loop.soon(() -> onMarked(request, reply));
+      if (canWait(mark.build()) ) {
+        marked.run();
+      } else {
+        markedAtMillis = loop.millis();
+        logMark(mark.build(), marked);
+      }
     }
+  }
+
+  /**
+   * Whether this mark only tells of the archive's progress, which a recent one has done too. That
+   * saves a standby's cuts a write to the log. Their seals still prove that this node leads.
+   */
+  private boolean canWait(ArchiveMark next) {
+    var known = host.mark();
+    return known.equals(proposed)
+        && known.getRule().getAllCalls()
+        && next.hasRule()
+        && next.getSettingsSince() == known.getSettingsSince()
+        && next.getKeepAbove() >= known.getKeepAbove()
+        && next.getFirstImage().equals(known.getFirstImage())
+        && loop.millis() < markedAtMillis + router.view().getArchive().getCutMillis();
   }
 
   /**

@@ -36,6 +36,9 @@ public final class Cuts {
 
     /** Returns a test of whether all the attempts and holds that are open now have ended. */
     BooleanSupplier openCommitsAreOver();
+
+    /** Hurries those commits if answers wait for the seal, and returns when to test again. */
+    long hurryForMillis();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Cuts.class);
@@ -60,7 +63,7 @@ public final class Cuts {
         abandon();
       }
       if (open.contains(this)) {
-        loop.after(loop.timings().rpc().localPollMillis, () -> sealOnce(ready, position, then));
+        loop.after(host.hurryForMillis(), () -> sealOnce(ready, position, then));
       } else {
         then.accept(sealed);
       }
