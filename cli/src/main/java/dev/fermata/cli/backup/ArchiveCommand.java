@@ -118,9 +118,11 @@ public final class ArchiveCommand implements Callable<Integer> {
   private JsonNode start(Client client, String archive) throws InterruptedException {
     var mode = standby ? ArchiveMode.STANDBY : backup ? ArchiveMode.BACKUP : null;
     client.admin().startArchive(archive, every, retention, mode);
-    // A status has no cut while the store is away. The next cut may have been opened already.
+    // A status has no cut while the store is away. The next cut may have been opened already, and
+    // a standby that becomes a backup holds its answers for one more.
     long wanted =
-        await(client, "running", status -> status.has("latest")).at("/latest/cut").asLong() + 2;
+        await(client, "running", status -> status.has("latest")).at("/latest/cut").asLong()
+            + (backup ? 3 : 2);
     return await(
         client,
         "running",

@@ -211,7 +211,7 @@ public final class ArchiveLeader {
       }
       // The rest of the present entry is applied first.
       Runnable marked = () -> loop.soon(() -> onMarked(request, reply));
-      if (canWait(mark.build()) ) {
+      if (canWait(mark.build())) {
         marked.run();
       } else {
         markedAtMillis = loop.millis();

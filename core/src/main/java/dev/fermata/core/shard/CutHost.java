@@ -30,11 +30,13 @@ record CutHost(Shard shard, Term term, SpaceLeader space) implements Cuts.Host {
     return shard.openCommitsAreOver();
   }
 
-  /** The settle that ends a hold may otherwise wait 100 ms for another command to share its entry. */
+  /**
+   * The settle that ends a hold may otherwise wait 100 ms for another command to share its entry.
+   */
   @Override
   public long hurryForMillis() {
     var timings = shard.loop.timings().rpc();
-    if (!shard.archiveMark.get().hasRule() ) {
+    if (!shard.archiveMark.get().hasRule()) {
       return timings.localPollMillis;
     }
     term.proposeBatchNow();

@@ -1,5 +1,7 @@
 package dev.fermata.verification.membership;
 
+import dev.fermata.core.tuple.Json;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -151,6 +153,26 @@ class ArchiveModesTest {
         .map(id -> heir.status(id).getPaused().getReason())
         .containsOnly("restored");
     assertThat(outside.objects).doesNotContainKey("fence");
+  }
+
+  /** The archive has the workflow that puts the invoice as running, and it ends unarchived. */
+  @ParameterizedTest
+  @EnumSource(names = {"BACKUP", "STANDBY"})
+  void aConsumerPaysOnceThroughTheLossOfItsCluster(Mode mode) {
+    var old = Region.archived(1, outside, it -> it.setMode(mode));
+    var spec = "{\"kind\": \"consumer\", \"channel\": \"invoices\", \"type\": \"deliver\"}";
+    var payer = Json.parse(ByteString.copyFromUtf8(spec));
+    old.<Json>done(then -> old.fleet.node("n1").lane(0).triggers().define("payer", payer, then));
+    old.<Status>done(then -> old.submit("order", "invoice", 20, then));
+    old.awaitCuts();
+    old.store.setConditions(20, 1);
+    old.fleet.scheduler.runFor(25_000);
+    assertThat(old.status("order").getEnding().getCommitted()).isTrue();
+
+    var heir = Region.standby(2, outside);
+    (mode == Mode.STANDBY ? heir.promoted() : heir.restored()).fleet.scheduler.runFor(60_000);
+
+    assertThat(outside.posts).extracting(CallTransport.Post::operation).containsExactly("keyed");
   }
 
   @Test

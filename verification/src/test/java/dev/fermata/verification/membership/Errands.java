@@ -70,6 +70,12 @@ final class Errands {
   }
 
   @Workflow
+  public static void invoice(Flow flow, Errand errand) {
+    flow.sleep(Duration.ofSeconds(errand.seconds()));
+    flow.put(Channels.named("invoices", Order.class).at("open"), order(flow));
+  }
+
+  @Workflow
   public static void deliver(Flow flow, Order order) {
     flow.call(KEYED, new Order(order.id(), flow.now().toEpochMilli()));
   }

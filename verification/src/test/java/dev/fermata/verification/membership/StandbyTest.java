@@ -1,5 +1,9 @@
 package dev.fermata.verification.membership;
 
+import dev.fermata.core.schema.Status;
+import dev.fermata.core.schema.LoadProgress;
+import dev.fermata.core.schema.ArchiveCut;
+import java.util.function.ToIntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +118,28 @@ class StandbyTest {
     outside.objects.subMap("images", "j").clear(); // The promotion must have no image left to load.
 
     assertThat(standby.promoted().rows("done")).containsOnlyKeys("first", "between", "last");
+  }
+
+  @Test
+  void manySmallCutsAreReplayedInFewPieces() {
+    var feed = new ArchiveReader(old.archive).feed(0);
+    var progress = LoadProgress.newBuilder();
+    ToIntFunction<ArchiveCut> piecesUpTo =
+        goal -> {
+          int count = 0;
+          for (Piece piece; (piece = feed.next(progress.build(), goal, null)) != null; count++) {
+            progress.setPieces(piece.getNumber() + 1).setBookmark(piece.getBookmark());
+          }
+          return count;
+        };
+    var first = old.archive.latest();
+    assertThat(piecesUpTo.applyAsInt(first)).isPositive();
+    for (int i = 0; i < 100; i++) {
+      old.<Status>told(then -> old.clients().status("none", 0, then));
+    }
+
+    assertThat(old.archive.latest().getNumber()).isGreaterThanOrEqualTo(first.getNumber() + 100);
+    assertThat(piecesUpTo.applyAsInt(old.archive.latest())).isLessThan(20);
   }
 
   @Test
