@@ -2,6 +2,8 @@
 
 **Each node of a cluster with an archive holds a lease of 30 s, which it renews by finding no fence in the store. A promotion writes the fence, and waits 36 s.**
 
+[A later decision](backup-or-standby.md) split the archive into a backup and a standby, made answers wait too, and removed waived services.
+
 The [first fence](archive.md) was the next cut's number. It needed no clock, and stopped every deed that waits for a cut. But it stopped acks only once the old cluster had heard of it.
 No cluster can both commit without its store and be fenced through it.
 

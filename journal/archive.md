@@ -3,6 +3,8 @@
 **The archive is a backup that goes on. A cut is the backup's own protocol, with a place in the log where the backup has an image. Cuts are
 created only if absent, under consecutive numbers, so the fence is just the next number. A deed waits at its sender until a cut has its grant.**
 
+[A later decision](backup-or-standby.md) split the archive into a backup and a standby, made answers wait too, and removed waived services.
+
 ## The problem
 
 A lost region cost everything since the last full backup. And after any restore nobody knew which deeds had been made, so every workflow paused.

@@ -1,4 +1,7 @@
-# A promotion loses the commits after the last cut (partly open)
+# A promotion loses the commits after the last cut
+
+**Fixed** by [making an archive either a backup or a standby](../backup-or-standby.md). A standby holds every answer and call until a cut has it, and a backup is never promoted. The tests are `ArchiveModesTest`, `StandbyGateIT`, `RegionLossIT` and the simulation's `PromotionCheck`.
+The rest of this page is the first, partial fix, and the argument that a promise had to go. Of that fix only the complete cut remains.
 
 **Found by.** A model that read the project's own record for stated limits.
 

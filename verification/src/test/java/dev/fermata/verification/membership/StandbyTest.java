@@ -1,9 +1,5 @@
 package dev.fermata.verification.membership;
 
-import dev.fermata.core.schema.Status;
-import dev.fermata.core.schema.LoadProgress;
-import dev.fermata.core.schema.ArchiveCut;
-import java.util.function.ToIntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,13 +7,17 @@ import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.Status;
 import dev.fermata.verification.simulation.load.ArchiveLoader;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
