@@ -93,9 +93,10 @@ final class Sockets {
           var addresses = lookup.getNow().stream().map(InetSocketAddress::getAddress);
           var usable = addresses.filter(this::isOfOwnFamily).distinct().sorted(IPV4_FIRST).toList();
           if (usable.isEmpty()) {
-            var why = "%s has no address of the same IP version as %s";
             failed.accept(
-                new UnknownHostException(why.formatted(name.host(), own.getHostAddress())));
+                new UnknownHostException(
+                    "%s has no address of the same IP version as %s"
+                        .formatted(name.host(), own.getHostAddress())));
           } else {
             found.accept(usable);
           }
