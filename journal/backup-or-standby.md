@@ -29,6 +29,8 @@ The simulation has no HTTP, so its clients pass the same gate in `Clients.ask`. 
 - **A new standby acts as a backup until it has one cut.** Otherwise `archive --standby` would stop a cluster for as long as its first images take, which was 24 s for 5 GB.
 - **A change of mode waits for a cut under the new settings, in both directions.** Our first rule derived the hold from the previous cut. But a deposed cutter's write can land late, and would then have marked the archive as promotable after the shards had ceased to hold.
 - **A cut counts as a standby's only if shard 0 held its output before the cut began.** Until then shard 0 answers flushes at once, also for what other shards have shown since they were opened.
+- **A stalled standby must refuse starts.** We had deleted the stop of writes after ten minutes as needless. In one seed of 100, clients who got no ack then repeated 300 starts without end. Each repeat was logged, a shard's log fell 6 s behind, and every cut was given up after 5 s, so no ack ever came.
+  A shard now answers starts with 429 once it has heard of no new cut for a request's timeout. Answers and cancels are still taken.
 - **A promotion that cannot prove itself is refused.** It used to go on, pause all workflows and print a warning. That is what `restore` does, so `promote` now has one meaning.
 - **An archive of an earlier release acts as a standby** until an operator chooses. As a backup it would silently take away a promotion that somebody relies on. Refusing to start would turn an upgrade into an outage.
 - **The old rule for deeds stays readable.** A `Reclaim` in an old log carries it, with its waived services, and must replay to the same state.

@@ -19,6 +19,7 @@ import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.SealCut;
 import dev.fermata.core.service.DeedRules;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,12 @@ public final class ArchiveLeader {
   private final Loop loop;
   private final ArchiveAccess access;
   private final DeedGate gate;
+
+  /**
+   * Ends a stall with the very first cut. The shard would otherwise hear of it only a cut later.
+   */
+  private final Flushes afterAStall;
+
   private final ArchiveLease lease;
   private final @Nullable Cutter cutter;
   private final @Nullable AbandonedArchives abandoned;
@@ -91,6 +98,9 @@ public final class ArchiveLeader {
 
   private long markedAtMillis = Long.MIN_VALUE;
 
+  /** When this leader last heard of a new cut, or saw that nothing waits for one. */
+  private long advancedAtMillis;
+
   public ArchiveLeader(
       int shard,
       Host host,
@@ -104,12 +114,14 @@ public final class ArchiveLeader {
     this.shard = shard;
     this.host = host;
     this.proposed = host.mark();
+    this.advancedAtMillis = loop.millis();
     this.log = log;
     this.cuts = cuts;
     this.router = router;
     this.loop = loop;
     this.access = new ArchiveAccess(stores, () -> router.view().getCluster());
     this.lease = lease;
+    this.afterAStall = new Flushes(router, loop, () -> advancedAtMillis = loop.millis());
     this.gate = new DeedGate(host, router, loop);
     this.lastTicket = loop.random().nextLong(Long.MAX_VALUE / 2);
     this.cutter =
@@ -143,6 +155,11 @@ public final class ArchiveLeader {
     if (round != null && loop.millis() - round.atMillis > ShardTimings.MAX_OPEN_CUT_MILLIS) {
       round.cut.abandon();
     }
+    if (!host.mark().hasRule()) {
+      advancedAtMillis = loop.millis();
+    } else if (isStalled()) {
+      var _ = afterAStall.next();
+    }
     gate.tick();
 
     if (cutter != null) {
@@ -153,6 +170,26 @@ public final class ArchiveLeader {
     }
   }
 
+  /**
+   * Why a standby's shard takes no starts now, if it does not. While there is no cut they could not
+   * be acknowledged, and their clients' repeats would fill the log that the next cut must get
+   * through.
+   */
+  public Optional<String> refusalOfStarts() {
+    return isStalled()
+        ? Optional.of(
+            "The standby's archive is not advancing, and 'fermata archive' says why. Send the same request again later.")
+        : Optional.empty();
+  }
+
+  private boolean isStalled() {
+    var settings = router.view().getArchive();
+    long patienceMillis = settings.getCutMillis() + loop.timings().request().timeoutMillis;
+    return host.mark().hasRule()
+        && Cutter.isWanted(settings)
+        && loop.millis() - advancedAtMillis > patienceMillis;
+  }
+
   /** Whether the shard's mark has a rule, which nothing that has been proposed will end. */
   private boolean holdsOutput() {
     return host.mark().hasRule() && proposed.hasRule();
@@ -161,6 +198,7 @@ public final class ArchiveLeader {
   public void close() {
     access.close();
     gate.close();
+    afterAStall.close();
     rest();
     if (cutter != null) {
       cutter.close();
@@ -277,6 +315,9 @@ public final class ArchiveLeader {
     if (round == null || !round.request.equals(request)) {
       if (round != null) {
         round.cut.abandon();
+      }
+      if (round != null && round.request.getNumber() != request.getNumber()) {
+        advancedAtMillis = loop.millis();
       }
       shipper.prepare(request, router.view().getRequiredFormat());
       round =

@@ -18,8 +18,10 @@ import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.space.leader.SpaceLeader;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +79,7 @@ final class ShardLeader implements Server {
     strayTickets = new StrayTickets(shard);
     admission =
         new ShardAdmission(
-            shard.scheduler, shard.log, home::flowOf, home::refusalOf, this::dispatch);
+            shard.scheduler, shard.log, home::flowOf, this::refusalOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     front = home.guarding(gate);
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);
@@ -133,6 +135,11 @@ final class ShardLeader implements Server {
       case CENSUS -> reply.accept(Response.newBuilder().setCensus(census()).build());
       case CONTROL, COPY, KIND_NOT_SET -> reply.accept(Response.getDefaultInstance());
     }
+  }
+
+  private Optional<String> refusalOf(Start start) {
+    var stalled = archive == null ? Optional.<String>empty() : archive.refusalOfStarts();
+    return stalled.isPresent() ? stalled : home.refusalOf(start);
   }
 
   private void servePrograms(ProgramRequest request, Consumer<ProgramResponse> reply) {

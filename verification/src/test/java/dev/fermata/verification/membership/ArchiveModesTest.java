@@ -46,19 +46,36 @@ class ArchiveModesTest {
     var old = Region.archived(1, outside, _ -> {});
     old.store.setFull(true);
     old.<Status>done(then -> old.put("k", then));
+    var told = new ArrayList<Outcome<?>>();
+    old.read("done", old.toClient(told::add));
+    old.clients().status("k", 0, old.toClient(told::add));
+    old.submit("k", "harmless", 0, old.toClient(told::add));
+    old.submit("asks", "harmless", 0, old.toClient(told::add));
+    old.fleet.awaitThat("all are answered", () -> told.size() == 4);
 
-    assertThat(
-            List.<Outcome<?>>of(
-                old.<Snapshots.Reading>told(then -> old.read("done", then)),
-                old.<Status>told(then -> old.clients().status("k", 0, then)),
-                old.<Status>told(then -> old.submit("k", "harmless", 0, then)),
-                old.<Status>told(then -> old.submit("asks", "harmless", 0, then))))
+    assertThat(told)
         .allSatisfy(it -> assertThat(it).asString().contains("Unknown", "standby's archive"));
     assertThat(outside.posts).isEmpty();
 
     old.store.setFull(false);
     assertThat(old.<Snapshots.Reading>told(then -> old.read("done", then)))
         .isInstanceOf(Outcome.Done.class);
+  }
+
+  /** Otherwise the repeats of clients who get no ack can keep the cluster from making a cut. */
+  @Test
+  void aStandbyThatMakesNoCutLogsNoMoreStarts() {
+    var old = Region.archived(1, outside, it -> it.setCutMillis(5_000));
+    old.store.setFull(true);
+    old.fleet.scheduler.runFor(21_000);
+    assertThat(old.<Status>told(then -> old.put("k", then)))
+        .asString()
+        .contains("OVERLOADED", "not advancing");
+    assertThat(old.rows("done")).isEmpty();
+
+    old.store.setFull(false);
+    old.fleet.scheduler.runFor(1_000);
+    assertThat(old.<Status>told(then -> old.put("k", then))).isInstanceOf(Outcome.Done.class);
   }
 
   @Test

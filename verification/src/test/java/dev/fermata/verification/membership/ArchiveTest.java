@@ -129,7 +129,7 @@ class ArchiveTest {
     assertThat(outside.posts).isEmpty();
 
     old.store.setFull(false);
-    old.finish("deed");
+    old.fleet.awaitThat("it commits", () -> old.rows("done").containsKey("deed"));
     assertThat(outside.keysOf("deed", "once")).hasSize(1);
     assertThat(outside.keysOf("prepare", "hold")).hasSize(1);
     old.fleet.awaitThat("it commits", () -> old.status("harmless").getEnding().getCommitted());

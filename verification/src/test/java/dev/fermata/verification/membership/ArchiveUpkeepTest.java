@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.schema.Status;
 import dev.fermata.memory.MemoryNode;
@@ -68,6 +69,10 @@ class ArchiveUpkeepTest {
   /** With these settings a replica keeps 512 KiB of log, or as much as its state. */
   @Test
   void logsStayBoundedWhileTheStoreIsFullAndAnImageThenBridgesTheGap() {
+    old.startArchive(
+        it -> it.setMode(ArchiveSettings.Mode.BACKUP)); // A standby would take no starts.
+    old.awaitCuts();
+    old.awaitCuts();
     old.store.setFull(true);
     old.start("waiting", 0);
     old.fleet.scheduler.runFor(2_000);
@@ -88,7 +93,8 @@ class ArchiveUpkeepTest {
     }
     old.store.setFull(false);
     old.finish("waiting");
-    old.awaitCuts();
+    old.startArchive(it -> it.setMode(ArchiveSettings.Mode.STANDBY));
+    old.fleet.awaitThat("it is a standby", () -> old.archive.latest().getStandby());
 
     assertThat(old.archive.cut(lastCut + 1).getShardsList()).anyMatch(ShardCut::getRestarted);
     assertPromotionHas("waiting");
