@@ -11,6 +11,8 @@ That shows the mechanism. The failed run has no such stamps, so for that very re
 
 **Wrong guesses.** Three earlier fixes bounded waits inside the node. Those waits were real, but no bound there can cover this one.
 
+**This fix has been [replaced](../judging-repeats.md), and its tests with it.**
+
 **Fix.** A stub records for how long its event loop has been behind, and this one rule subtracts that. It is nothing while the loop keeps up. In the run above it explained all but 0.56 s of any delay.
 
 **Tests.** `LoopWatchTest`, and `CheckerTest.aLateRepeatMayHaveLainUnreadAtItsService` with the one after it. The simulation's services read at once.

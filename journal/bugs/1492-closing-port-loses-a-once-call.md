@@ -1,6 +1,6 @@
 # 1492. A service that closes its port loses the once calls in its listen queue
 
-**It is open, and no node can prevent it.** The model that fixed [862](862-reload-loses-once-calls.md) found it by reading.
+**No node can prevent it, so the promises state it as a limit.** `LOST` means that the outcome is unknown, which is true. The model that fixed [862](862-reload-loses-once-calls.md) found it by reading.
 
 **How it shows.** The service's kernel has taken the whole request. The service closes its port without accepting the connection, the kernel resets it, and the call is `LOST`.
 
@@ -16,6 +16,6 @@ To tell them apart, the service would have to speak before it has the request, a
 
 With TLS the handshake shows that the connection was accepted, so such a call is not in a listen queue.
 
-**Test.** `OpenCallBugsTest.aOnceCallInTheListenQueueOfAClosingPortIsNotLost` is expected to fail, and `itEndsJustLikeOneThatTheServiceHasRead` shows both histories.
+**Test.** `ClosingPortTest.aOnceCallInTheListenQueueOfAClosingPortIsNotLost` is marked `@Assumption`, and `itEndsJustLikeOneThatTheServiceHasRead` shows both histories.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -38,6 +38,30 @@ public class JudgeRepeats {
     System.out.println("faults: " + whole.all(Event.Fault.class));
     judge("without reasons and times", bare);
     judge("as recorded", whole);
+    countPlanted(whole);
+  }
+
+  /** Sorts the repeats that second-fetch.patch has caused, which their waits give away. */
+  private static void countPlanted(History history) {
+    var violations =
+        Checker.check(history, Limits.atLeast(0)).violations().stream().map(String::valueOf).toList();
+    var counts = new TreeMap<String, Integer>();
+    for (var call : history.stories().stream().flatMap(it -> it.calls().stream()).toList()) {
+      if (call.repeat() == null) {
+        continue;
+      }
+      long waited = call.repeat().waitedMicros();
+      var kind =
+          !call.repeat().reason().equals("silence") ? "rightful"
+              : waited == 777_777_000 ? "fetched again" : waited < 8_500_000 ? "dropped" : "rightful";
+      boolean isCaught =
+          violations.stream()
+              .anyMatch(it -> it.endsWith(call.toString()) || it.contains(call + " came after"));
+      var lag = call.arrivedAt() - call.writtenAt() > 1_000_000 ? ", read over 1 s late" : "";
+      var fate = isCaught ? ": caught" : ": passed";
+      counts.merge(kind + lag + fate, 1, Integer::sum);
+    }
+    counts.forEach((kind, count) -> System.out.println(count + " " + kind));
   }
 
   private static void judge(String title, History history) {

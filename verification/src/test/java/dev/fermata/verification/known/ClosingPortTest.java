@@ -21,11 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+/** Why a once call is lost when its service closes its port: see docs/promises.md. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class OpenCallBugsTest {
+class ClosingPortTest {
   /** The kernel has taken the request, and the service closes its port without accepting it. */
   @Test
-  @KnownBug(number = 1492, failsWith = "known to be unsent")
+  @Assumption(
+      that = "A service accepts its waiting connections before it closes its port",
+      failsWith = "known to be unsent")
   void aOnceCallInTheListenQueueOfAClosingPortIsNotLost() throws Exception {
     assertThat(onceCallUntilAReset(false).unsent()).as("known to be unsent").isTrue();
   }
