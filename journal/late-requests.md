@@ -40,3 +40,18 @@ Deeds that wait for the archive already asked just that, with just that doubling
 
 A late grant now costs a read where it cost two commands. In a cluster whose round trips always take over a second, every grant costs two or more reads, where it cost none after the first 20 s.
 A send on knowledge that is 3 s old takes a late grant and three late answers in a row, over at least 7 s.
+
+## A sender that is too far away
+
+The doubling stops at 4 s, since a promotion and the read-only mode count on that bound. A check from another node takes two round trips: one to the home, and one in which the home confirms its lead. So above 2 s a round trip, such a sender asked for ever, and its calls never left.
+
+`SlowSendersTest` had passed only because of its seed, with which the leader ran every workflow itself. At 804cb734 it failed for three seeds of ten, always with 178 of 200 calls. An unrelated change moved seed 1 among those. A trace of one workflow showed the same question every 4.4 s.
+
+| Option | Result |
+| --- | --- |
+| Raise the bound | It only moves the stall, and every promotion waits longer. |
+| Leave the home's confirmation out of an answer's age | Not sound: a new leader can turn the shard read-only meanwhile. |
+| Hand the calls back once the limit has doubled up to the bound | All 200 left, but the last only 68 s after the starts, where the test allows 60. |
+| **Hand them back after the first answer that is older than the bound** | Chosen. The home then gives that node no work for a minute, and sends the calls itself, which takes one round trip less. |
+
+The test now runs ten seeds. Above 4 s a round trip the leader's own check is late too, and no call leaves.

@@ -68,6 +68,15 @@ public final class DeedGate {
   }
 
   void await(AwaitCut request, Consumer<ArchiveResponse> reply) {
+    if (!request.getTooFar().isEmpty() && !request.getTooFar().equals(router.self().getNode())) {
+      // The leader's own check needs one round trip less, so it sends these calls itself.
+      router.pinger().noteTooFar(request.getTooFar());
+      var handBack = ArchiveResponse.newBuilder().setHandBack(true);
+      host.callsGivenBy(request.getWorkflow(), request.getNonce())
+          .forEach(intent -> handBack.addCalls(intent.getCall()));
+      host.confirm(() -> reply.accept(handBack.build()));
+      return;
+    }
     long ticket = request.getTicket();
     if (!request.getNeedsNoCut() && !flushes.hasIssued(ticket)) {
       ticket = flushes.next();

@@ -46,6 +46,7 @@ public final class Pinger {
   private final Measurements measurements;
   private final StoppingNodes stopping;
   private final Map<String, Interest> interests = new LinkedHashMap<>();
+  private final Map<String, Long> tooFarUntilMillis = new LinkedHashMap<>();
   private SampledPeers peers = SampledPeers.NONE;
   private Set<String> suspects = Set.of();
   private Consumer<String> onSuspicion = _ -> {};
@@ -81,6 +82,15 @@ public final class Pinger {
   /** Whether the node is neither suspect nor stopping. */
   public boolean takesWork(String node) {
     return !isSuspect(node) && !stopping.has(node, loop.millis());
+  }
+
+  /** Notes that a node answers, but too slowly to send the calls of this lane's homes. */
+  public void noteTooFar(String node) {
+    tooFarUntilMillis.put(node, loop.millis() + loop.timings().workflow().tooFarMillis);
+  }
+
+  public boolean isTooFar(String node) {
+    return loop.millis() < tooFarUntilMillis.getOrDefault(node, Long.MIN_VALUE);
   }
 
   /** Whether another node is stopping, and needs its peers to record answers first. */

@@ -11,23 +11,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowSendersTest {
   private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
 
-  private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
+  private Fleet fleet;
 
   @Test
   void callsGoThoughEveryRoundTripTakesOverASecond() {
-    expectAllCalls(600);
+    expectAllCalls(1, 600);
   }
 
-  @Test
-  void soTheyDoIfItTakesOverTwo() {
-    expectAllCalls(1_100);
+  /** With some seeds a follower leads nothing, and so runs a share of the workflows. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void soTheyDoIfItTakesOverTwo(long seed) {
+    expectAllCalls(seed, 1_100);
   }
 
-  private void expectAllCalls(long oneWayMillis) {
+  private void expectAllCalls(long seed, long oneWayMillis) {
+    fleet = Fleet.founded(seed, 3, 1, 3);
     var sent = new ArrayList<String>();
     fleet.services =
         loop ->

@@ -90,7 +90,10 @@ final class WorkerPool {
     } else {
       chosen = slowStart.workerFor(hash, loop.millis());
     }
-    return chosen == null || !router.pinger().takesWork(chosen) ? router.self().getNode() : chosen;
+    var pinger = router.pinger();
+    return chosen != null && pinger.takesWork(chosen) && !pinger.isTooFar(chosen)
+        ? chosen
+        : router.self().getNode();
   }
 
   void send(String worker, Wake.Builder wake) {

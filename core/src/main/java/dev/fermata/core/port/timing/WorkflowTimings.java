@@ -121,6 +121,9 @@ public final class WorkflowTimings extends TimingGroup {
   /** A sender whose grant took longer than this asks its home again before it sends. */
   public final long freshGrantMillis = vary(1_000);
 
+  /** How long a lane's homes give no work to a node whose checks with them took too long. */
+  public final long tooFarMillis = vary(60_000);
+
   /** When a consumer tries a tuple again. The manual states it, so it is never varied. */
   public static final Backoff CONSUMER_RETRY = new Backoff(1_000, 8);
 

@@ -52,14 +52,16 @@ final class GrantCheck {
   }
 
   private void onAnswer(ArchiveResponse answer, long tookMillis) {
-    boolean fresh =
-        tookMillis - answer.getWaitedMillis()
-            <= Math.min(freshMillis, DeedGate.MAX_WORD_AGE_MILLIS);
+    long ageMillis = tookMillis - answer.getWaitedMillis();
+    boolean fresh = ageMillis <= Math.min(freshMillis, DeedGate.MAX_WORD_AGE_MILLIS);
     if ((answer.getArchived() && fresh) || answer.getHandBack() || answer.getCallsCount() == 0) {
       then.accept(answer);
       return;
     }
     freshMillis *= answer.getArchived() && freshMillis < DeedGate.MAX_WORD_AGE_MILLIS ? 2 : 1;
+    if (answer.getArchived() && ageMillis > DeedGate.MAX_WORD_AGE_MILLIS) {
+      request.setTooFar(router.self().getNode());
+    }
     request.setTicket(answer.getTicket());
     ask();
   }
