@@ -161,6 +161,19 @@ public final class Admin {
   }
 
   /**
+   * Resumes a workflow that is paused since a changed value would reach its commit after a reply,
+   * and lets it commit with the values that its status names. It leaves any other workflow alone.
+   */
+  public Status accept(String id) {
+    return accept(id, List.of());
+  }
+
+  /** The same, but only if the workflow has all these labels. */
+  public Status accept(String id, List<Label> labels) {
+    return changePause("DELETE", id, new Condition("conflict", labels).query("accept=true"));
+  }
+
+  /**
    * Like {@link #resume}, but it leaves the workflow alone unless that is paused for this reason.
    */
   public Status resumeIfPausedAs(String id, String reason) {

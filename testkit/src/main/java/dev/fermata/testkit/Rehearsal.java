@@ -4,12 +4,15 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Ruling;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.Review;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +59,11 @@ final class Rehearsal {
       switch (execution.run(history.getStart().getWallMillis())) {
         case Pause.Reading reading -> execution.found(space.find(reading.find()));
         case Pause.Yielded _, Pause.Preempted _ -> {}
-        case Pause.Waiting _, Pause.Rewinding _, Pause.Returned _, Pause.Aborted _ -> {
+        case Pause.Waiting _,
+            Pause.Rewinding _,
+            Pause.Returned _,
+            Pause.Aborted _,
+            Pause.Ruled _ -> {
           return execution;
         }
       }
@@ -69,15 +76,40 @@ final class Rehearsal {
     var space = before.with(changes);
     var ended = replayed(program, history, before);
     var stale = ended.claims().stream().filter(claim -> !space.keeps(claim)).toList();
-    for (int variant = 0; !stale.isEmpty(); variant++) {
+    if (stale.isEmpty()) {
+      return Optional.empty();
+    }
+    var ruling = review(program, history, ended, stale, space);
+    if (ruling.hasPause()) {
+      return Optional.of(ruling.getPause().getPaused().getDetail());
+    }
+    var retry = ruling.getRetry();
+    for (int variant = 0; ruling.hasRetry(); variant++) {
       var rehearsal = new Rehearsal(history, proposals, space, variant);
       var conflict =
-          rehearsal.run(Objects.requireNonNull(ended.rewind(ended.firstEventBehind(stale))));
+          rehearsal.run(Objects.requireNonNull(ended.rewind(retry.getEvent(), retry.getTerms())));
       if (conflict.isPresent() || !rehearsal.hasFurtherVariants) {
         return conflict;
       }
     }
     return Optional.empty();
+  }
+
+  private static Ruling review(
+      Program program, History history, Execution ended, List<Claim> stale, Tuples space) {
+    var review =
+        new Review(
+            program,
+            history,
+            Review.requestFor(stale, ended::firstEventBehind, ended.unsent(), true));
+    while (true) {
+      var pause = review.run(history.getStart().getWallMillis(), () -> false);
+      if (pause instanceof Pause.Ruled(var ruling)) {
+        return ruling;
+      } else if (pause instanceof Pause.Reading reading) {
+        review.found(space.find(reading.find()));
+      }
+    }
   }
 
   private Optional<String> run(Execution execution) {
@@ -86,7 +118,7 @@ final class Rehearsal {
         case Pause.Reading reading -> execution.found(space.find(reading.find()));
         case Pause.Preempted _ -> {}
         case Pause.Rewinding(long event) -> {
-          return Optional.ofNullable(execution.rewind(event)).flatMap(this::run);
+          return Optional.ofNullable(execution.rewind(event, null)).flatMap(this::run);
         }
         case Pause.Returned _ -> {
           return Optional.empty();

@@ -176,7 +176,20 @@ public final class Run {
     cluster.<Status>done(then -> cluster.lane().clientService().resume(storedId, then));
   }
 
-  /** Lets it go on without the deeds that it owes, as {@code fermata resume --waive} would. */
+  /**
+   * Lets it commit with the changed values that its pause names, as {@code fermata resume --accept}
+   * would. Fails unless its pause offers that.
+   */
+  public void accept() {
+    var status =
+        cluster.<Status>done(
+            then -> cluster.lane().clientService().intervene(Intervention.accept(storedId), then));
+    if (!status.getTookEffect()) {
+      throw new AssertionError("There is nothing to accept: " + status.getPaused().getDetail());
+    }
+  }
+
+  /** Lets it go on in spite of its conflict, as {@code fermata resume --waive} would. */
   public void waive() {
     cluster.<Status>done(
         then -> cluster.lane().clientService().intervene(Intervention.waive(storedId), then));

@@ -12,7 +12,10 @@ import java.util.stream.Gatherers;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "resume",
@@ -27,6 +30,7 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  fermata resume po-17",
       "  fermata resume po-18 --waive",
+      "  fermata resume po-19 --accept",
       "  fermata resume --all --reason runaway"
     })
 public final class ResumeCommand implements Callable<Integer> {
@@ -47,8 +51,18 @@ public final class ResumeCommand implements Callable<Integer> {
       names = "--waive",
       description =
           "Resumes only those that are paused as conflict, and lets them go on without the deeds"
-              + " that they owe. Those stay done, so settle them with their services.")
+              + " that they owe. Those stay done, so settle them with their services. One whose match has changed"
+              + " since a reply runs again from that match, without the messages that have come since.")
   private boolean waive;
+
+  @Option(
+      names = "--accept",
+      description =
+          "Resumes only those whose pause offers it, and lets them commit with the changed values"
+              + " that the pause names. The replies that they have had then count for those values.")
+  private boolean accept;
+
+  @Spec private CommandSpec spec;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
@@ -60,6 +74,10 @@ public final class ResumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    if (waive && accept) {
+      throw new ParameterException(
+          spec.commandLine(), "Give either --waive or --accept, but not both.");
+    }
     try (var client = cluster.connect()) {
       selection
           .chosen(client, true)
@@ -74,7 +92,7 @@ public final class ResumeCommand implements Callable<Integer> {
 
   private boolean isMeant(Selection.Chosen chosen) {
     var reason = chosen.pausedAs();
-    if (waive && reason != null && !reason.equals(CONFLICT)) {
+    if ((waive || accept) && reason != null && !reason.equals(CONFLICT)) {
       leftPaused.merge(reason, 1L, Long::sum);
       return false;
     }
@@ -88,6 +106,8 @@ public final class ResumeCommand implements Callable<Integer> {
   private Status resume(Client client, Selection.Chosen chosen) {
     if (waive) {
       return client.admin().waive(chosen.id(), chosen.labels());
+    } else if (accept) {
+      return client.admin().accept(chosen.id(), chosen.labels());
     }
     return client.admin().resume(chosen.id(), chosen.condition());
   }
@@ -113,7 +133,10 @@ public final class ResumeCommand implements Callable<Integer> {
     if (notPaused > 0) {
       text.append(" %,d had no pause.".formatted(notPaused));
     }
-    var advice = waive ? "Leave out --waive for those." : "Name them, or that --reason.";
+    var advice =
+        accept
+            ? "Those have nothing to accept. See their status."
+            : waive ? "Leave out --waive for those." : "Name them, or that --reason.";
     leftPaused.forEach(
         (reason, count) ->
             text.append(" %,d left paused as %s. %s".formatted(count, reason, advice)));

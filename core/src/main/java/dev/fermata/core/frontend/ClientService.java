@@ -571,6 +571,7 @@ public final class ClientService {
         .setInput(input)
         .setEncoding(Encoder.VERSION)
         .setKeepsTranscript(true)
+        .setMarksPosts(true)
         .setParty(party)
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());

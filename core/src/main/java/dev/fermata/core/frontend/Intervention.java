@@ -46,6 +46,14 @@ public final class Intervention {
   }
 
   /**
+   * Like {@link #resume}, but the workflow commits with the changed values that its pause names. It
+   * leaves any other pause alone.
+   */
+  public static Intervention accept(String id) {
+    return new Intervention(id, resume(id).request.setAccept(true));
+  }
+
+  /**
    * Like {@link #resume}, but first goes back to calls that have used up their attempts.
    *
    * @param call their service, their service and operation, a key, or empty

@@ -32,7 +32,10 @@ record ReplySender(ClientService service, Loop loop) {
       return;
     }
     var id = parsed.get().workflow();
-    var answer = Caller.answer(parsed.get().call(), status, body).toBuilder().setCharset(charset);
+    var answer =
+        Caller.answer(parsed.get().call(), status, body).toBuilder()
+            .setCharset(charset)
+            .setPosted(true);
     var input =
         Input.newBuilder()
             .setWorkflow(id)

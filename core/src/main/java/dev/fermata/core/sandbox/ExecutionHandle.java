@@ -2,11 +2,10 @@ package dev.fermata.core.sandbox;
 
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Found;
-import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.workflow.Execution;
-import dev.fermata.core.workflow.Pause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An {@link Execution}, on the lane or in a sandbox, with the same methods. Those that run the
  * program may throw {@link Lost} or {@link Runaway}, after which the handle is unusable.
  */
-public interface ExecutionHandle {
+public interface ExecutionHandle extends ReviewHandle {
   /** The execution is gone. Load the workflow again. */
   final class Lost extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -33,21 +32,7 @@ public interface ExecutionHandle {
     }
   }
 
-  /** Whether {@link #run} can be called. If not, call {@link #prepare} first. */
-  default boolean isReady() {
-    return true;
-  }
-
-  /** Calls back when the execution is ready. Call {@link #run} next, before any other method. */
-  default void prepare(long wallMillis, Runnable then) {
-    then.run();
-  }
-
-  Pause run(long wallMillis);
-
   void answer(Answer answer);
-
-  void found(Found found);
 
   void readAgain();
 
@@ -62,7 +47,9 @@ public interface ExecutionHandle {
 
   boolean onlyStartsTimers();
 
-  void checked();
+  boolean checkNeedsPosition();
+
+  void checked(Position position);
 
   boolean mustAppend();
 
@@ -70,12 +57,13 @@ public interface ExecutionHandle {
 
   long firstEventBehind(List<Claim> stale);
 
-  @Nullable ExecutionHandle rewind(long event);
+  @Nullable ExecutionHandle rewind(long event, @Nullable RetryTerms terms);
 
-  List<Intent> undrainedMemos();
+  long reviewBefore();
+
+  boolean hasEnded();
+
+  Progress unsent();
 
   int replayed();
-
-  /** Releases the sandbox, if the execution has one. */
-  default void close() {}
 }

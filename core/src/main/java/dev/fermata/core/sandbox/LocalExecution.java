@@ -3,8 +3,9 @@ package dev.fermata.core.sandbox;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Found;
-import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
@@ -30,9 +31,9 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
-  public @Nullable ExecutionHandle rewind(long event) {
+  public @Nullable ExecutionHandle rewind(long event, @Nullable RetryTerms terms) {
     supervision.usage.clearBytes();
-    var rewound = supervision.guarded(() -> Optional.ofNullable(execution.rewind(event)));
+    var rewound = supervision.guarded(() -> Optional.ofNullable(execution.rewind(event, terms)));
     return rewound.map(earlier -> new LocalExecution(earlier, supervision)).orElse(null);
   }
 
@@ -68,8 +69,13 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
-  public void checked() {
-    execution.checked();
+  public boolean checkNeedsPosition() {
+    return execution.checkNeedsPosition();
+  }
+
+  @Override
+  public void checked(Position position) {
+    execution.checked(position);
   }
 
   @Override
@@ -83,8 +89,18 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
-  public List<Intent> undrainedMemos() {
-    return execution.undrainedMemos();
+  public long reviewBefore() {
+    return execution.reviewBefore();
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return execution.hasEnded();
+  }
+
+  @Override
+  public Progress unsent() {
+    return execution.unsent();
   }
 
   @Override

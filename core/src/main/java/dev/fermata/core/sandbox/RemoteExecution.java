@@ -6,11 +6,15 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.ReviewRequest;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Conversation;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
@@ -40,13 +44,19 @@ final class RemoteExecution implements ExecutionHandle {
   private boolean fresh;
   private boolean knowsAllClaims;
   private Progress undrained = Progress.getDefaultInstance();
-  private List<Intent> undrainedMemos = List.of();
+  private Progress unsent = Progress.getDefaultInstance();
 
   RemoteExecution(Sandbox sandbox, Supervision supervision, Program program, History history) {
     this.sandbox = sandbox;
     this.supervision = supervision;
     replayed = (int) (history.getUntil() - history.getCheckpoint().getAt());
     next = SandboxRequest.newBuilder().setJar(program.jar()).setHistory(history);
+  }
+
+  /** Makes this the review of the run that its history is of. */
+  RemoteExecution reviewing(ReviewRequest request) {
+    next.setReview(request);
+    return this;
   }
 
   @Override
@@ -70,7 +80,7 @@ final class RemoteExecution implements ExecutionHandle {
           response = withLastClaims(answer);
           fresh = true;
           undrained = answer.getProgress();
-          undrainedMemos = answer.getMemosIfRewoundList();
+          unsent = answer.getUnsent();
           supervision.usage.clearBytes();
           supervision.usage.add(
               answer.getUsedMillis(), undrained.getCheckpoint().getState().size());
@@ -100,6 +110,7 @@ final class RemoteExecution implements ExecutionHandle {
       case READING -> new Pause.Reading(List.of(response.getReading()));
       case YIELDED -> new Pause.Yielded();
       case PREEMPTED -> new Pause.Preempted();
+      case RULING -> new Pause.Ruled(response.getRuling());
       case REWINDING -> new Pause.Rewinding(response.getRewinding());
       case WAITING -> new Pause.Waiting(response.getWaiting().getBlockedOnList());
       case RETURNED ->
@@ -132,8 +143,18 @@ final class RemoteExecution implements ExecutionHandle {
   }
 
   @Override
-  public void checked() {
-    next.setChecked(true);
+  public boolean checkNeedsPosition() {
+    return response.getCheckNeedsPosition();
+  }
+
+  @Override
+  public void checked(Position position) {
+    next.setCheckedAt(position);
+    if (undrained.hasConversation()) {
+      var dated = undrained.toBuilder();
+      Conversation.checkedAt(dated.getConversationBuilder(), position);
+      undrained = dated.build();
+    }
   }
 
   @Override
@@ -175,7 +196,10 @@ final class RemoteExecution implements ExecutionHandle {
     var drained = undrained;
     long end = drained.getSegment().getFrom() + drained.getSegment().getCount();
     undrained = Progress.newBuilder().setSegment(Segment.newBuilder().setFrom(end)).build();
-    undrainedMemos = List.of();
+    unsent =
+        drained.hasConversation()
+            ? undrained.toBuilder().setConversation(drained.getConversation()).build()
+            : unsent;
     return drained;
   }
 
@@ -192,14 +216,24 @@ final class RemoteExecution implements ExecutionHandle {
   }
 
   @Override
-  public @Nullable ExecutionHandle rewind(long event) {
+  public @Nullable ExecutionHandle rewind(long event, @Nullable RetryTerms terms) {
     close();
     return null;
   }
 
   @Override
-  public List<Intent> undrainedMemos() {
-    return undrainedMemos;
+  public long reviewBefore() {
+    return response.getReviewBefore();
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return response.hasReturned() || (response.hasAborted() && !response.getAborted().getPause());
+  }
+
+  @Override
+  public Progress unsent() {
+    return unsent;
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.Review;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class SandboxServer {
   private ByteString jar = ByteString.EMPTY;
   private @Nullable Program program;
   private @Nullable Execution execution;
+  private @Nullable Review review;
 
   /** The CPU time that the execution has used here since its replay. */
   private long turnMillis;
@@ -53,6 +55,7 @@ public final class SandboxServer {
         || request.hasMessage()
         || request.getLoadOnly()) {
       execution = null;
+      review = null;
       turnMillis = 0;
       builtIn = request.getHistory().getStart().getType().equals(Program.TRANSACTION);
     }
@@ -86,6 +89,7 @@ public final class SandboxServer {
     }
     if (!response.hasReading() && !response.hasYielded() && !response.hasPreempted()) {
       execution = null;
+      review = null;
     }
     return response.setUsedMillis(usage.cpuMillis()).build();
   }
@@ -147,12 +151,18 @@ public final class SandboxServer {
       loaded().problemWithAnswer("", request.getMessage()).ifPresent(verdict::setMisfit);
       return verdict;
     }
+    if (request.hasReview()) {
+      review = new Review(loaded(), request.getHistory(), request.getReview());
+    }
+    if (review != null) {
+      return goOnWith(review, request);
+    }
     if (request.hasHistory()) {
       execution = Execution.resume(builtIn ? Program.TRANSACTIONS : loaded(), request.getHistory());
     }
     var running = Objects.requireNonNull(execution, "the sandbox has no execution");
-    if (request.getChecked()) {
-      running.checked();
+    if (request.hasCheckedAt()) {
+      running.checkedAfterTheDrain(request.getCheckedAt());
     }
     if (request.hasFound()) {
       running.found(request.getFound());
@@ -181,12 +191,28 @@ public final class SandboxServer {
           response.getReturnedBuilder().setEnding(ending).addAllDeltas(deltas);
       case Pause.Aborted(var ending) -> response.setAborted(ending);
       case Pause.Rewinding(long event) -> response.setRewinding(event);
+      case Pause.Ruled _ -> throw new IllegalStateException("only a review rules");
       case Pause.Preempted _ -> {
         return response.setPreempted(true);
       }
     }
     response.addAllClaims(grounded(running, running.claims()));
-    response.setNeedsCheck(running.needsCheck()).addAllMemosIfRewound(running.memosIfRewound());
-    return response.setProgress(running.drain());
+    response
+        .setNeedsCheck(running.needsCheck())
+        .setCheckNeedsPosition(running.checkNeedsPosition());
+    response.setUnsent(running.unsent()).setProgress(running.drain());
+    return response.setReviewBefore(running.reviewBefore());
+  }
+
+  private SandboxResponse.Builder goOnWith(Review running, SandboxRequest request) {
+    if (request.hasFound()) {
+      running.found(request.getFound());
+    }
+    var response = SandboxResponse.newBuilder();
+    return switch (running.run(request.getWallMillis(), guard::shouldYield)) {
+      case Pause.Reading reading -> response.setReading(reading.find());
+      case Pause.Ruled(var ruling) -> response.setRuling(ruling);
+      default -> response.setPreempted(true);
+    };
   }
 }

@@ -2,10 +2,12 @@ package dev.fermata.core.sandbox;
 
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.ReviewRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.Review;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,17 @@ public final class Supervision {
       return new RemoteExecution(sandbox, this, program, history);
     }
     return new LocalExecution(guarded(() -> Execution.resume(program, history)), this);
+  }
+
+  /** See {@link Review}. It runs where the workflow does. */
+  public ReviewHandle review(Program program, History history, ReviewRequest request) {
+    usage.clearBytes();
+    sandboxed |= CheckpointPieces.areNeededFor(history.getCheckpoint());
+    var sandbox = supervisor.isolation.sandbox();
+    if (sandboxed && sandbox != null) {
+      return new RemoteExecution(sandbox, this, program, history).reviewing(request);
+    }
+    return new LocalReview(guarded(() -> new Review(program, history, request)), this);
   }
 
   /**

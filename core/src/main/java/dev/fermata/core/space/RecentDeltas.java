@@ -239,6 +239,11 @@ public final class RecentDeltas {
     return !SerialOrder.isBefore(position, horizon);
   }
 
+  /** The highest position that the shard has applied. */
+  public Position highest() {
+    return highest;
+  }
+
   public Walk above(Position position, Query query) {
     return new Walk(position, query);
   }

@@ -31,6 +31,10 @@ final class AppendPieces {
     }
     var progress = whole.getProgress();
     var blank = Progress.newBuilder().setTimersMayStop(progress.getTimersMayStop());
+    if (progress.hasConversation()) {
+      // If a later piece is lost, the journal then counts as cut.
+      blank.setConversation(progress.getConversation());
+    }
     if (progress.hasSnapshot()) {
       blank.setSnapshot(progress.getSnapshot());
     }
@@ -48,7 +52,7 @@ final class AppendPieces {
     pieces.getFirst().addAllGivenFailures(progress.getGivenFailuresList());
     calls.clearGivenFailures();
     for (var intent : progress.getIntentsList()) {
-      boolean goesFirst = intent.getKind() == Intent.Kind.MEMO && !intent.getWithItsCalls();
+      boolean goesFirst = intent.getKind() == Intent.Kind.MEMO;
       (goesFirst ? pieces.getFirst() : calls).addIntents(intent);
     }
     for (var facts : progress.getFactsList()) {

@@ -19,6 +19,9 @@ final class ClaimChecker {
   enum Purpose {
     /** Anything that the world will notice. */
     EFFECT,
+    /** The same, if the run needs the position to tell later replies from older tuples. */
+    DATED_EFFECT,
+
     /** An ending that is ordered at the snapshot's position. */
     ENDING,
     /**
@@ -71,7 +74,7 @@ final class ClaimChecker {
           then.accept(finding);
         };
     Runnable tooCostly = () -> found.accept(new TooCostly());
-    if (purpose == Purpose.ENDING) {
+    if (purpose == Purpose.ENDING || purpose == Purpose.DATED_EFFECT) {
       cancel = snapshots.check(claims, (at, stale) -> found.accept(finding(at, stale)), tooCostly);
     } else if (purpose == Purpose.TIMERS && wasRewound) {
       cancel = snapshots.check(claims, (at, stale) -> judgeForTimers(at, stale, found), tooCostly);

@@ -66,7 +66,7 @@ public final class ComparisonCost {
   static boolean isTooHigh(ExecutionHandle execution, Pause pause) {
     long cost =
         switch (pause) {
-          case Pause.Preempted _, Pause.Reading _, Pause.Rewinding _ -> 0;
+          case Pause.Preempted _, Pause.Reading _, Pause.Rewinding _, Pause.Ruled _ -> 0;
           case Pause.Returned returned -> of(execution.claims(), returned.deltas());
           case Pause.Waiting(var blockedOn) ->
               of(execution.claims(), List.of()) + of(blockedOn, List.of());

@@ -187,7 +187,7 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
 
   private void endAtSnapshot(Ending ending) {
     run.check(
-        execution, ClaimChecker.Purpose.ENDING, position -> end(Endings.at(position, ending)));
+        execution, ClaimChecker.Purpose.ENDING, (position, _) -> end(Endings.at(position, ending)));
   }
 
   private void end(Ending ending) {

@@ -16,6 +16,9 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ClaimChecker.Purpose;
 import dev.fermata.core.workflow.Pause;
@@ -98,6 +101,7 @@ final class Run {
   private State state = State.READY;
   private @Nullable ExecutionHandle execution;
 
+  private @Nullable Reviewer reviewer;
   private int refusalsInARow;
 
   /** Whether a watch has fired since the last check, so that a claim may be false. */
@@ -105,6 +109,8 @@ final class Run {
 
   /** Whether the program has had a wake since the last append. */
   private boolean woken;
+
+  private boolean isBlockedInAReview;
 
   /** Cancels the last snapshot read or load, which would keep the run on the heap. */
   Runnable cancelRequest = () -> {};
@@ -188,9 +194,17 @@ final class Run {
   }
 
   void drop() {
+    endReview();
     if (execution != null) {
       execution.close();
       execution = null;
+    }
+  }
+
+  void endReview() {
+    if (reviewer != null) {
+      reviewer.close();
+      reviewer = null;
     }
   }
 
@@ -199,20 +213,34 @@ final class Run {
     if (home.meetsConflict(wake)) {
       conflictRetry.met(wake.getConflict());
     }
-    if (execution == null && home.revision() == 0 && inbox.first().hasStart()) {
+    if (execution == null && isSetAside(wake)) {
+      permit.release();
+      worker.markIdle(this);
+    } else if (execution == null && home.revision() == 0 && inbox.first().hasStart()) {
       loader.begin(inbox.first());
     } else if (execution == null || wake.getRevision() > home.revision()) {
       loader.load(Load.newBuilder());
     } else if (home.phase() instanceof Phase.Committing) {
       worker.markIdle(this);
+    } else if (reviewer != null) {
+      reviewer.step();
     } else {
       feed(execution);
       proceed(execution, betweenOtherWork);
     }
   }
 
+  /** Whether a review has left it with no execution, and nothing has happened since. */
+  private boolean isSetAside(Wake wake) {
+    woken |= home.phase() instanceof Phase.Parked && inbox.takeWoken();
+    return wake.getRevision() <= home.revision()
+        && (home.phase() instanceof Phase.Committing
+            || (home.phase() instanceof Phase.Parked && !woken && isBlockedInAReview));
+  }
+
   void opened(ExecutionHandle loaded) {
     execution = loaded;
+    isBlockedInAReview = false;
   }
 
   private void feed(ExecutionHandle execution) {
@@ -268,7 +296,8 @@ final class Run {
         checkAndAppend(execution, false, Append.newBuilder());
       }
       case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
-      case Pause.Rewinding(long event) -> rewindTo(execution, event);
+      case Pause.Rewinding(long event) -> rewindTo(execution, event, null);
+      case Pause.Ruled _ -> throw new IllegalStateException("only a review rules");
       case Pause.Returned returned -> new Finish(this, worker, execution).returned(returned);
       case Pause.Aborted(var ending) -> new Finish(this, worker, execution).aborted(ending);
     }
@@ -289,7 +318,7 @@ final class Run {
     }
   }
 
-  private void yieldLane() {
+  void yieldLane() {
     markYielded();
     worker.schedule(this);
   }
@@ -328,6 +357,22 @@ final class Run {
     }
   }
 
+  void readForAReview(List<Find> finds, Consumer<List<Found>> give) {
+    Runnable read = () -> spaceReads.ask(finds, then(give));
+    if (wall.isCrossedByReads(finds)) {
+      wall.pass(read);
+    } else {
+      read.run();
+    }
+  }
+
+  /** Sets the workflow aside until a match of its review can go on. It is then loaded again. */
+  void park(Progress progress, Blocked.Builder blocked) {
+    drop();
+    isBlockedInAReview = true;
+    append(Append.newBuilder().setProgress(progress).setParked(true).setBlocked(blocked));
+  }
+
   private void give(ExecutionHandle execution, Found found) {
     memory.givenBytes += found.getSerializedSize();
     execution.found(found);
@@ -349,8 +394,13 @@ final class Run {
   }
 
   private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
-    Runnable append =
-        () -> {
+    Reviewer.Next append =
+        (_, claims) -> {
+          if (how.hasBlocked() && !claims.isEmpty()) {
+            how.getBlockedBuilder()
+                .clearClaims()
+                .addAllClaims(claims); // They may be those of a replay.
+          }
           if (how.getParked()) {
             conflictRetry.leave();
           }
@@ -360,87 +410,118 @@ final class Run {
     boolean hasGuessed = spaceReads.hasUncheckedSpeculation() && !execution.claims().isEmpty();
     if (always || execution.needsCheck() || hasGuessed) {
       boolean forTimers = !always && !hasGuessed && execution.onlyStartsTimers();
-      check(execution, forTimers ? Purpose.TIMERS : Purpose.EFFECT, _ -> append.run());
+      var forEffect = execution.checkNeedsPosition() ? Purpose.DATED_EFFECT : Purpose.EFFECT;
+      check(execution, forTimers ? Purpose.TIMERS : forEffect, append);
     } else {
-      append.run();
+      append.goOn(Position.getDefaultInstance(), List.of());
     }
   }
 
   void verify(ExecutionHandle execution, Runnable ifTrue) {
-    check(execution, Purpose.EFFECT, _ -> ifTrue.run());
+    check(execution, Purpose.EFFECT, (_, _) -> ifTrue.run());
   }
 
   /** Checks every claim against one snapshot, and rewinds if any is false. */
-  void check(ExecutionHandle execution, Purpose purpose, Consumer<Position> ifTrue) {
+  void check(ExecutionHandle execution, Purpose purpose, Reviewer.Next next) {
     var claims = execution.claims();
+    Consumer<Position> ifTrue =
+        position -> {
+          execution.checked(position);
+          next.goOn(position, claims);
+        };
+    check(
+        claims,
+        purpose,
+        ifTrue,
+        stale -> {
+          Consumer<List<Claim>> rewind = all -> rewind(execution, all, purpose, next);
+          if (conflictRetry.checkFailed()) {
+            getATurn(claims, stale, rewind);
+          } else {
+            rewind.accept(stale);
+          }
+        });
+  }
+
+  void check(
+      List<Claim> claims,
+      Purpose purpose,
+      Consumer<Position> ifTrue,
+      Consumer<List<Claim>> ifStale) {
+    Consumer<ClaimChecker.Finding> judge =
+        finding -> {
+          switch (finding) {
+            case ClaimChecker.AreTrue(var position) -> {
+              mustRecheck = false;
+              spaceReads.confirmed();
+              ifTrue.accept(position);
+            }
+            case ClaimChecker.WereTrue() -> ifTrue.accept(Position.getDefaultInstance());
+            case ClaimChecker.Stale(var stale) -> {
+              mustRecheck = false;
+              ifStale.accept(stale);
+            }
+            case ClaimChecker.TooCostly() -> giveUpUnlessStale(Endings.TOO_COSTLY);
+          }
+        };
+    Runnable check = () -> checker.check(purpose, claims, then(judge));
     if (wall.isCrossedByCheck(claims)) {
-      wall.pass(() -> check(execution, claims, purpose, ifTrue));
+      wall.pass(check);
     } else {
-      check(execution, claims, purpose, ifTrue);
-    }
-  }
-
-  private void check(
-      ExecutionHandle execution, List<Claim> claims, Purpose purpose, Consumer<Position> ifTrue) {
-    checker.check(purpose, claims, then(finding -> judge(execution, finding, ifTrue)));
-  }
-
-  private void judge(
-      ExecutionHandle execution, ClaimChecker.Finding finding, Consumer<Position> ifTrue) {
-    switch (finding) {
-      case ClaimChecker.AreTrue(var position) -> {
-        mustRecheck = false;
-        spaceReads.confirmed();
-        execution.checked();
-        ifTrue.accept(position);
-      }
-      case ClaimChecker.WereTrue() -> {
-        execution.checked();
-        ifTrue.accept(Position.getDefaultInstance());
-      }
-      case ClaimChecker.Stale(var stale) -> {
-        mustRecheck = false;
-        if (conflictRetry.checkFailed()) {
-          rewindInTurn(execution, stale);
-        } else {
-          rewind(execution, stale);
-        }
-      }
-      case ClaimChecker.TooCostly() -> giveUpUnlessStale(Endings.TOO_COSTLY);
+      check.run();
     }
   }
 
   /** Gets a turn on a shard where claims keep turning false, and only then reads again. */
-  private void rewindInTurn(ExecutionHandle execution, List<Claim> stale) {
+  private void getATurn(List<Claim> claims, List<Claim> stale, Consumer<List<Claim>> rewind) {
     int shard = worker.router.shardOf(stale.getFirst().getPattern().getChannel().getKey());
-    var parts = conflictRetry.parts(execution.claims(), List.of());
+    var parts = conflictRetry.parts(claims, List.of());
     var contested = parts.stream().filter(it -> it.getShard() == shard).findFirst().orElseThrow();
     permit.release();
     conflictRetry.queue(
         TurnPart.of(contested, stale),
-        then(more -> rewind(execution, Stream.concat(stale.stream(), more.stream()).toList())));
+        then(more -> rewind.accept(Stream.concat(stale.stream(), more.stream()).toList())));
+  }
+
+  /** Handles the false claims of a run that has ended. */
+  void rewind(ExecutionHandle from, List<Claim> stale) {
+    rewind(from, stale, Purpose.EFFECT, Reviewer.Next.NOTHING);
   }
 
   /**
-   * Rewinds to before the first false claim. A wrong speculative read is not counted as a rewind,
-   * since the workflow never really observed that state.
+   * Has the run reviewed, or retries it at once if nothing has been said or heard since the first
+   * false match. A wrong speculative read is not counted as a rewind, since the workflow never
+   * really observed that state.
    */
-  void rewind(ExecutionHandle from, List<Claim> stale) {
+  private void rewind(
+      ExecutionHandle from, List<Claim> stale, Purpose purpose, Reviewer.Next next) {
     long event = from.firstEventBehind(stale);
-    if (!spaceReads.refuted(stale)) {
-      home.pending.rewound(event, stale);
-      checker.rewound();
+    if (spaceReads.refuted(stale)) {
+      rewindTo(from, event, RetryTerms.getDefaultInstance());
+    } else if (event >= from.reviewBefore()) {
+      retry(from, event, stale, RetryTerms.getDefaultInstance());
+    } else {
+      reviewer = new Reviewer(this, from, stale, purpose, next);
+      reviewer.begin();
     }
-    rewindTo(from, event);
   }
 
-  private void rewindTo(ExecutionHandle from, long event) {
+  void retry(ExecutionHandle from, long event, List<Claim> stale, RetryTerms terms) {
+    home.pending.rewound(event, stale);
+    checker.rewound();
+    rewindTo(from, event, terms);
+  }
+
+  /**
+   * @param terms null if no review has allowed the cut
+   */
+  private void rewindTo(ExecutionHandle from, long event, @Nullable RetryTerms terms) {
     checker.forgetView();
     retrial.rewound(event);
     conflictRetry.takeConflict();
-    execution = from.rewind(event);
+    execution = from.rewind(event, terms);
     if (execution == null) {
-      loader.loadUntil(event, from.undrainedMemos());
+      loader.loadUntil(event, from.unsent(), terms);
     } else {
       worker.schedule(this);
     }
@@ -557,6 +638,7 @@ final class Run {
 
   /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
   void unlessStale(Runnable stop) {
+    endReview();
     var stopped = execution;
     if (stopped == null || retrial.isAtOnePosition()) {
       stop.run();

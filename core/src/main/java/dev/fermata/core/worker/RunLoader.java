@@ -5,14 +5,15 @@ import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
-import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Program;
-import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,8 @@ final class RunLoader {
 
   private final Run run;
 
-  /** Those of the execution before a rewind, while the next one is loaded. */
-  private List<Intent> unsentMemos = List.of();
+  /** What the execution before a rewind leaves to the next one, while that is loaded. */
+  private @Nullable History handover;
 
   private Origin origin = FIRST_WAKE;
 
@@ -43,8 +44,14 @@ final class RunLoader {
   }
 
   /** For a rewind that goes back further than the execution can by itself. */
-  void loadUntil(long event, List<Intent> memos) {
-    unsentMemos = memos;
+  void loadUntil(long event, Progress unsent, @Nullable RetryTerms terms) {
+    var left = History.newBuilder().addAllUnsentMemos(unsent.getIntentsList());
+    if (unsent.hasConversation()) {
+      // Events that the home never got are not cut off.
+      long appended = unsent.getSegment().getFrom();
+      left.setConversation(unsent.getConversation().toBuilder().setEvents(appended));
+    }
+    handover = (terms == null ? left : left.setRetryTerms(terms)).build();
     load(Load.newBuilder().setUntil(event));
   }
 
@@ -91,7 +98,7 @@ final class RunLoader {
       // Another worker may have rewound it.
       run.checker.forgetView();
       run.retrial.abandon();
-      unsentMemos = List.of();
+      handover = null;
       if (load.hasUntil()) {
         return;
       }
@@ -114,8 +121,8 @@ final class RunLoader {
       run.worker.converter.convert(run.id, run.home.revision(), () -> loadAgain.accept(true));
       return;
     }
-    if (!unsentMemos.isEmpty()) {
-      loaded.addAllUnsentMemos(unsentMemos);
+    if (handover != null) {
+      (handover.hasConversation() ? loaded.clearConversation() : loaded).mergeFrom(handover);
     }
     var history = loaded.setMaxCheckpointBytes(run.supervision.maxCheckpointBytes()).build();
     run.memory.opened(history);
@@ -133,7 +140,7 @@ final class RunLoader {
     }
     var execution = run.supervision.open(program, history);
     run.opened(execution);
-    unsentMemos = List.of();
+    handover = null;
     if (resumes) {
       run.home.pending.resumed(execution.replayed());
     }

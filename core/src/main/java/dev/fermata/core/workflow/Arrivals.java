@@ -31,7 +31,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   @Nullable Branch next(Branch reader) throws PageWanted {
     var message = interpreter.mailroom().due();
     var input = message == null ? nextAnswer() : message;
-    boolean goesByPosition = blocks(reader) && interpreter.transcript().goesByPositions();
+    boolean goesByPosition = blocks(reader) && goesByPositions();
     if (interpreter.ledger().isInDebt() && message == null && !isATimerNext()) {
       input = null; // An old answer could cancel the branch that is to make an owed deed.
     }
@@ -42,18 +42,20 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
       return reader;
     }
 
-    return firstBefore(input, false);
+    return firstBefore(input);
   }
 
-  /**
-   * Returns the branch whose tuples came first, unless that was after this input.
-   *
-   * @param onlyNew whether the tuples of {@link OldLines} do not count
-   */
-  @Nullable Branch firstBefore(@Nullable Answer input, boolean onlyNew) throws PageWanted {
-    var first = firstToHaveTuples(onlyNew);
+  /** Just after a retry the old inputs are older than the tuples that have replaced others. */
+  private boolean goesByPositions() {
+    return interpreter.hasRested
+        || !(interpreter.ledger().isInDebt() || interpreter.conversation().guard().isBehind());
+  }
+
+  /** Returns the branch whose tuples came first, unless that was after this input. */
+  private @Nullable Branch firstBefore(@Nullable Answer input) throws PageWanted {
+    var first = firstToHaveTuples();
     if (first != null && unblocksRivalsOf(first)) {
-      first = firstToHaveTuples(onlyNew);
+      first = firstToHaveTuples();
     }
     if (first == null) {
       return null;
@@ -62,9 +64,36 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     if (input != null && cameBefore(input, cameAt)) {
       return null;
     }
+    if (mayHaveBeenBeaten(first, input)) {
+      interpreter.conversation().guard().refuseUnknownOrder(first, matchOf(first));
+    }
     interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
     first.tuplesCameAt = null;
     return first;
+  }
+
+  /**
+   * A shard knows only when the first and the last of equal tuples came. Returns whether a rival
+   * input came between those two, while the branch needs one of the copies in between.
+   */
+  private boolean mayHaveBeenBeaten(Branch first, @Nullable Answer input) throws PageWanted {
+    var latest = readers.apply(first).arrival(true);
+    if (latest == null || latest.equals(first.tuplesCameAt)) {
+      return false;
+    }
+    return (input != null && cameBefore(input, latest))
+        || interpreter.queues().onSpace().stream()
+            .filter(it -> !wantsTheSame(it, first))
+            .anyMatch(
+                it -> it.tuplesCameAt != null && SerialOrder.isBefore(it.tuplesCameAt, latest));
+  }
+
+  private static boolean wantsTheSame(Branch one, Branch other) {
+    return matchOf(one).digest() == matchOf(other).digest();
+  }
+
+  private static Wait.Matching matchOf(Branch reader) {
+    return (Wait.Matching) Objects.requireNonNull(reader.waitingFor);
   }
 
   /** An input whose position is not known has still come before those that were recorded later. */
@@ -78,11 +107,6 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     return showsIt.test(input)
         || interpreter.mailroom().undelivered().stream().anyMatch(showsIt)
         || calls.deliverable().first(it -> it.answer != null && showsIt.test(it.answer)) != null;
-  }
-
-  /** When the tuples came that the branch would get. Null if it would stay blocked. */
-  @Nullable Position of(Branch reader, boolean onlyNew) throws PageWanted {
-    return readers.apply(reader).arrival(onlyNew);
   }
 
   /**
@@ -108,43 +132,38 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   }
 
   private static List<Pattern> patternsOf(Branch reader) {
-    var match = (Wait.Matching) Objects.requireNonNull(reader.waitingFor);
-    return match.wants().stream().map(Want::pattern).toList();
+    return matchOf(reader).wants().stream().map(Want::pattern).toList();
   }
 
   /** Another branch may have taken what one had found, so the first is looked at afresh. */
-  private @Nullable Branch firstToHaveTuples(boolean onlyNew) throws PageWanted {
+  private @Nullable Branch firstToHaveTuples() throws PageWanted {
     while (true) {
       Branch first = null;
       Position earliest = null;
       for (var branch : interpreter.queues().onSpace()) {
-        // One that has only peeked is blocked on nothing, and has a new tuple.
-        boolean isBlocked =
-            branch.blockedOn != null
-                && (!branch.hasPassedOver || (onlyNew && !branch.blockedOn.isEmpty()));
-        if (!blocks(branch) || isBlocked) {
+        if (!blocks(branch) || branch.blockedOn != null) {
           continue;
         }
-        var cameAt = branch.tuplesCameAt == null ? look(branch, onlyNew) : branch.tuplesCameAt;
+        var cameAt = branch.tuplesCameAt == null ? look(branch) : branch.tuplesCameAt;
         if (cameAt != null && (earliest == null || SerialOrder.isBefore(cameAt, earliest))) {
           first = branch;
           earliest = cameAt;
         }
       }
-      if (first == null || Objects.equals(look(first, onlyNew), earliest)) {
+      if (first == null || Objects.equals(look(first), earliest)) {
         return first;
       }
       // Its rivals for that tuple fare no better, and each would take another round.
       for (var rival : interpreter.queues().onSpace()) {
-        if (rival.waitName == first.waitName && Objects.equals(rival.tuplesCameAt, earliest)) {
+        if (Objects.equals(rival.tuplesCameAt, earliest) && wantsTheSame(rival, first)) {
           rival.tuplesCameAt = first.tuplesCameAt;
         }
       }
     }
   }
 
-  private @Nullable Position look(Branch branch, boolean onlyNew) throws PageWanted {
-    branch.tuplesCameAt = of(branch, onlyNew);
+  private @Nullable Position look(Branch branch) throws PageWanted {
+    branch.tuplesCameAt = readers.apply(branch).arrival(false);
     return branch.tuplesCameAt;
   }
 
@@ -158,7 +177,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     }
     var answered = calls.deliverable().nextBranch();
     return interpreter.mailroom().hasMailFor(match)
-        || (message != null && match.blocking() && interpreter.transcript().hasCaughtUp())
+        || (message != null && match.blocking() && !interpreter.conversation().guard().isBehind())
         || (answered != null
             && answered.awaitedCall().getKind() != Intent.Kind.TIMER
             && match.wants().getLast().alternative() > 1

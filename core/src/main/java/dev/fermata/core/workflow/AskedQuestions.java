@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * which came before it. A journal has no event for a call that is open or cancelled, so a replay
  * does not show that.
  *
- * <p>Later replies are left to the {@link ReplyCheck}. For that, a migration does not waive a
- * question that may have asked for one.
+ * <p>Later replies are left to the {@link ReplyGuard}.
  */
 final class AskedQuestions {
   private final Execution execution;
@@ -119,9 +118,10 @@ final class AskedQuestions {
    */
   void guardLaterReplies(MigrationVerdict.Builder verdict) {
     var run = execution.interpreter();
-    var memo = run.transcript().keyOfAChangedReport();
+    var memo = run.conversation().guard().keyOfAMigrationsDoubt();
     if (!migration.getAllowRepeats()
-        && reports.differBeforeALaterReply()
+        && (reports.differBeforeALaterReply()
+            || old.getAskingQuestionsList().stream().anyMatch(leftOut()::contains))
         && run.calls().answerTo(memo) == null) {
       verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
     }
@@ -170,20 +170,11 @@ final class AskedQuestions {
     hasComeToRest = true;
     var run = execution.interpreter();
     var calls = run.calls();
-    if (run.tree().branches().stream().anyMatch(this::awaitsAReply)
+    if (run.tree().branches().stream().anyMatch(it -> Conversation.listens(it.waitingFor))
         && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall())) == null) {
       atOpenWait = hashOfCalls();
       reports.noteReply(ShownReports.NEXT_REPLY);
     }
-  }
-
-  private boolean awaitsAReply(Branch branch) {
-    var inputs = execution.interpreter().inputs();
-    return branch.waitingFor instanceof Wait.Matching match
-        && Inputs.listens(match)
-        && (match.hasMailbox()
-            || match.wants().stream()
-                .anyMatch(it -> it.shared() && inputs.namesTheWorkflow(it.pattern())));
   }
 
   private long hashOfCalls() {
@@ -194,9 +185,9 @@ final class AskedQuestions {
   /** The questions that may have asked for a reply, and that the new program has not made. */
   private Set<ByteString> leftOut() {
     var silent = Set.copyOf(old.getSilentQuestionsList());
-    var excused = execution.interpreter().outputs().excused();
+
     return migration.getHistory().getFactsList().stream()
-        .filter(it -> it.getQuestion() && !it.getWaived() && !excused.contains(it.getIdentity()))
+        .filter(it -> it.getQuestion() && !it.getWaived())
         .map(CallFacts::getCall)
         .filter(call -> !silent.contains(call) && !execution.hasMade(call))
         .collect(Collectors.toSet());
@@ -205,7 +196,11 @@ final class AskedQuestions {
   private boolean isReply(Branch branch, Event next) {
     if (next.hasFinding() && branch.waitingFor instanceof Wait.Matching match) {
       var run = execution.interpreter();
-      return run.transcript().old().isReply(run.inputs().ofMatch(branch, match, next.getFinding()));
+      var finding = next.getFinding();
+      if (finding.hasReplyTo() || !run.conversation().mayHoldAReply(match, finding)) {
+        return finding.getReplyTo() > 0;
+      }
+      return run.outputs().hash() != 0;
     }
     return next.getVerb() == Event.Verb.RECEIVE;
   }

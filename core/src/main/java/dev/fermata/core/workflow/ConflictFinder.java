@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Found;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +18,9 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
   record Found(Stop why, List<ByteString> toWaive) {}
 
   @Nullable Found onceAllWait() {
-    interpreter.transcript().listen();
+
     var ledger = interpreter.ledger();
-    var sender = ledger.holdsDeedsBack() ? calls.firstSender(ledger::isNewDeed) : null;
+    var sender = ledger.isInDebt() ? calls.firstSender(ledger::isNewDeed) : null;
     return sender == null || mayStillPay() ? null : beforeActing(sender);
   }
 
@@ -36,7 +35,7 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
       var deeds = ledger.owed().stream().map(CallFacts::getCall).toList();
       return new Found(Conflicts.of(ledger, calls, sender), deeds);
     }
-    return interpreter.transcript().holdsAReply() ? without(Conflicts.nextActOf(sender)) : null;
+    return null;
   }
 
   @Nullable Found beforeAsking() {
@@ -46,36 +45,6 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
         : new Found(
             Conflicts.overAForgottenQuestion(asker),
             List.of(interpreter.forgotten().askForWaiver()));
-  }
-
-  /** A run may abort, unless that may be for want of a reply which it has not been given yet. */
-  @Nullable Found beforeAborting() {
-    return interpreter.transcript().mayHaveMissedAReply() ? without("abort") : null;
-  }
-
-  Found over(ReplyCheck.Doubt doubt) {
-    var ledger = interpreter.ledger();
-    var sender = ledger.isInDebt() ? calls.firstSender(ledger::isNewDeed) : null;
-    if (sender != null && !mayStillPay()) {
-      return Objects.requireNonNull(beforeActing(sender)); // A changed deed says more.
-    }
-
-    var where =
-        doubt.waiter() == null
-            ? new BranchStates(interpreter.tree().branches()).firstWait()
-            : doubt.waiter().location();
-    return overAReply(Conflicts.of(doubt, where));
-  }
-
-  private @Nullable Found without(String act) {
-    var old = interpreter.transcript().old();
-    return interpreter.ledger().isOnTrial()
-        ? null
-        : overAReply(Conflicts.without(old.hasReplies() ? old.firstReply() : null, act));
-  }
-
-  private Found overAReply(Stop why) {
-    return new Found(why, List.of(interpreter.transcript().askForWaiver()));
   }
 
   /** Timers restart and old answers come at once, so one branch can get ahead of another. */

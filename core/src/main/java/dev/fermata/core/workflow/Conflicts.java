@@ -1,10 +1,12 @@
 package dev.fermata.core.workflow;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Paused;
-import dev.fermata.core.schema.journal.Line;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ public final class Conflicts {
 
   /** So many labels and the advice fit in a detail. */
   private static final int MAX_DEEDS = 20;
+
+  /** Part of the detail of each conflict over a match that has changed since a reply. */
+  public static final String OVER_A_CHANGE = "A reply has come since";
 
   private static final int MAX_CLAIM_CHARS = 300;
 
@@ -66,33 +71,11 @@ public final class Conflicts {
   /**
    * @param sender the branch that waits for a new deed, or null if the run has returned
    */
-  static String nextActOf(@Nullable Branch sender) {
+  private static String nextActOf(@Nullable Branch sender) {
     return sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
         ? "send the deed %s (%s)"
             .formatted(Descriptions.textOf(Descriptions.label(deed)), sender.location())
         : "commit";
-  }
-
-  /**
-   * @param reply the line of one that an earlier run had got, or null for a new one
-   */
-  static Stop without(@Nullable Line reply, String act) {
-    var which =
-        reply == null
-            ? "a reply that came while it repeated a timeout"
-            : describe(reply) + ", which an earlier run had got";
-    return overAReply("It would %s without %s.".formatted(act, which));
-  }
-
-  static Stop of(ReplyCheck.Doubt doubt, Location where) {
-    var reply = describe(doubt.reply());
-    return overAReply(
-        doubt.isOld()
-            ? "An earlier run had got %s, but this one has had other calls, reports or waits (%s)."
-                .formatted(reply, where)
-            : ("It would get %s, but lacks a call, report or timeout of an earlier run, or has"
-                    + " added one before that run's last wait (%s).")
-                .formatted(reply, where));
   }
 
   static Stop overAForgottenQuestion(Branch asker) {
@@ -106,22 +89,74 @@ public final class Conflicts {
                 Descriptions.textOf(Descriptions.label(asker.awaitedCall())), asker.location()));
   }
 
-  private static Stop overAReply(String what) {
-    return new Stop(
-        REASON,
-        """
-        %s %s.
-        Nothing was committed. Resume the workflow with --waive if the next wait that matches is to \
-        have it. Otherwise cancel the workflow.
-        The usual cures in the program:
-        - Make the matches that may turn false after the last reply, or reserve their tuples.
-        - Until then, keep what was matched out of requests, labels, progress and the choice of waits."""
-            .formatted(what, OVER_A_REPLY));
+  /**
+   * @param mayBeAccepted whether only the commit would differ
+   */
+  static Paused.Builder overAChange(Collection<Rereading.Change> changes, boolean mayBeAccepted) {
+    var what = changes.stream().limit(MAX_CAUSES).map(Conflicts::describe).collect(joining("\n"));
+    var effect = mayBeAccepted ? "end differently" : "say or do something else than it has";
+    var accept =
+        mayBeAccepted
+            ? "- Resume it with --accept if the replies also hold for the new values.\n"
+            : "";
+    var detail =
+"""
+%s
+%s, and with the change the workflow would %s. Nothing was committed.
+%s- Resume it with --waive to run it again from that line, without the messages that have \
+come since. Tuples and answers that have come still count.
+- Or put the old tuple back and resume it, or cancel it.
+The cure in the program is to peek before it asks, and to match after the reply, for \
+example with tryRead(pattern.exactly(tuple)). If the reply was a tuple that answers \
+nobody, declare its channel with asStock()."""
+            .formatted(
+                what.isEmpty() ? "A match has turned false." : what, OVER_A_CHANGE, effect, accept);
+    return Paused.newBuilder()
+        .setReason(REASON)
+        .setDetail(Stop.clip(detail, Stop.MAX_DETAIL_CHARS));
   }
 
-  private static String describe(Line reply) {
-    return (reply.getKind() == Line.Kind.MESSAGE ? "the message " : "a tuple on ")
-        + reply.getSubject();
+  /**
+   * @param isOlder whether the reply came before the retry
+   */
+  static Stop overAReply(String reply, boolean isOlder, Location where) {
+    var why =
+        isOlder
+            ? "which came before a match turned false and was made again"
+            : "but a rewind or a migration has changed what it had read or said";
+    return new Stop(
+        REASON,
+"""
+%s: It would get %s, %s. %s.
+Nothing was committed. Resume the workflow with --waive if this wait is to have it. \
+Otherwise cancel the workflow. The cure in the program is to peek before it asks, and to \
+match after the reply. If the channel's tuples answer nobody, declare it with asStock()."""
+            .formatted(where, reply, why, OVER_A_REPLY));
+  }
+
+  static Stop overAnUnknownOrder(String channel, Location where) {
+    return new Stop(
+        REASON,
+"""
+%s: Several equal tuples came on %s while the workflow was not running, and nothing shows \
+whether its other replies came before or after the one that this wait would get.
+Nothing was committed. Resume the workflow with --waive to give it the tuple first, or \
+cancel it. The cure in the program is to give each reply an id, so that no two are equal. \
+If their order does not matter, declare the channel with asStock()."""
+            .formatted(where, channel));
+  }
+
+  private static String describe(Rereading.Change change) {
+    var now = change.now();
+    var match = "%s: The match on %s ".formatted(change.where(), change.channel());
+    if (change.hasTimedOut()) {
+      return match + "has timed out, and its tuple has come later.";
+    }
+    return match
+        + "found %s, and would now find %s."
+            .formatted(
+                Stop.clip(Descriptions.finding(change.was()), MAX_CLAIM_CHARS),
+                now == null ? "no match" : Stop.clip(Descriptions.finding(now), MAX_CLAIM_CHARS));
   }
 
   private static String describe(CallFacts deed, KnownCalls calls) {

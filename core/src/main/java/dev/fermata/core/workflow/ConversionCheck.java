@@ -79,8 +79,7 @@ public final class ConversionCheck {
     var run = execution.interpreter();
     return run.program().hasMailboxes()
         || run.inputs().anyListens()
-        || run.transcript().lacksATimeout()
-        || run.outputs().lacksACall();
+        || run.calls().facts().stream().anyMatch(it -> !run.calls().isUsed(it.getCall()));
   }
 
   /** Its release has listed every deed that they sent, even one that was refused. */

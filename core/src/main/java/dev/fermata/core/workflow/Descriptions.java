@@ -155,7 +155,7 @@ public final class Descriptions {
     };
   }
 
-  private static String finding(Finding finding) {
+  static String finding(Finding finding) {
     if (finding.getAlternative() == 0) {
       return "no match";
     }

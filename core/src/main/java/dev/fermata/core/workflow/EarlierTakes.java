@@ -15,8 +15,7 @@ import java.util.Map;
  * Has a take that is made again after a rewind prefer the tuples that it had. A shard steers takers
  * apart in the order in which they come, so a crowd that is rewound would swap its tuples. A take
  * that was not steered has the oldest, finds those again, and needs no memo. But a new copy of a
- * tuple that was taken before is as old as that. A wait has its line in the {@link Transcript}
- * against this, and a poll gets a memo.
+ * tuple that was taken before is as old as that. So a take that follows an answer gets a memo too.
  *
  * <p>A take is known by its pattern, and by how many copies the run has taken from that channel.
  * This only avoids conflicts. Safety does not rest on it.
@@ -49,9 +48,9 @@ final class EarlierTakes {
   /**
    * Notes the result of a new read, before its takes are staged.
    *
-   * @param isPoll whether the match does not wait, and follows something that has taken time
+   * @param isLate whether the match follows something that has taken time
    */
-  void found(List<Want> wants, Finding finding, boolean isPoll) {
+  void found(List<Want> wants, Finding finding, boolean isLate) {
     var takes = new LinkedHashMap<Pattern, EarlierTake.Builder>(0);
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
@@ -61,7 +60,7 @@ final class EarlierTakes {
             .addTuples(pick.getTuple());
       }
     }
-    takes.forEach((pattern, take) -> note(pattern, take.build(), isPoll));
+    takes.forEach((pattern, take) -> note(pattern, take.build(), isLate));
   }
 
   void drained() {
@@ -69,12 +68,12 @@ final class EarlierTakes {
     undrained.clear();
   }
 
-  private void note(Pattern pattern, EarlierTake take, boolean isPoll) {
+  private void note(Pattern pattern, EarlierTake take, boolean isLate) {
     var earlier = of(pattern);
     boolean needed =
         earlier.isEmpty()
             ? channels.pageCache().wasSteered(pattern)
-                || (isPoll && channels.takenFrom(pattern.getChannel()) > 0)
+                || (isLate && channels.takenFrom(pattern.getChannel()) > 0)
             : !earlier.equals(take.getTuplesList());
     if (needed && take.getSerializedSize() <= MAX_BYTES) {
       undrained.put(keyOf(pattern), take.toByteString());

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class JournalTail {
   private long position;
   private long length;
   private @Nullable BiConsumer<Branch, Event> observer;
+  private @Nullable BiPredicate<Branch, Event> mayReplace;
   private long effort;
   private long wallMillis;
 
@@ -102,6 +104,44 @@ final class JournalTail {
     int kept = (int) Math.min(event - checkpointAt, events.size());
     var known = events.subList(0, Math.min(drained, kept));
     return new JournalTail(checkpointAt, events.subList(0, kept), known.size(), bytesOf(known));
+  }
+
+  /** All events since the checkpoint. */
+  List<Event> events() {
+    var events = new ArrayList<>(parse(stored));
+    events.addAll(parse(fresh.toByteString()));
+    return events;
+  }
+
+  static Segment segmentOf(long from, List<Event> events) {
+    return Segment.newBuilder()
+        .setFrom(from)
+        .setCount(events.size())
+        .setEvents(bytesOf(events))
+        .build();
+  }
+
+  /** The events that have not been drained. */
+  Segment undrained() {
+    return Segment.newBuilder()
+        .setFrom(length - fresh.count())
+        .setCount(fresh.count())
+        .setEvents(fresh.toByteString())
+        .build();
+  }
+
+  /**
+   * Lets a review decide whether an event that differs from the recorded one takes its place. If
+   * not, it must call {@link #dropTheRest}.
+   */
+  void onMismatch(BiPredicate<Branch, Event> mayReplace) {
+    this.mayReplace = mayReplace;
+  }
+
+  /** Ends a review's replay early. */
+  void dropTheRest() {
+    toReplay.clear();
+    length = position;
   }
 
   long length() {
@@ -190,7 +230,11 @@ final class JournalTail {
       position += toReplay.remove().parts();
     } else {
       var asked = whole(branch, verb, digest, subject, millis, details);
-      throw diverged(expected, describe(asked, expected), branch.location());
+      if (mayReplace == null) {
+        throw diverged(expected, describe(asked, expected), branch.location());
+      } else if (mayReplace.test(branch, asked)) {
+        position += toReplay.remove().parts();
+      }
     }
   }
 
@@ -231,15 +275,9 @@ final class JournalTail {
   }
 
   void drainInto(Progress.Builder progress) {
-    var bytes = fresh.toByteString();
-    progress
-        .setSegment(
-            Segment.newBuilder()
-                .setFrom(length - fresh.count())
-                .setCount(fresh.count())
-                .setEvents(bytes))
-        .setObserved(freshFinding);
-    stored = stored.concat(bytes);
+    var segment = undrained();
+    progress.setSegment(segment).setObserved(freshFinding);
+    stored = stored.concat(segment.getEvents());
     fresh = new EventWriter();
     freshFinding = false;
   }

@@ -52,6 +52,11 @@ final class Mailroom {
     return !want.shared() && want.channel().getName().equals(Mailbox.CHANNEL);
   }
 
+  /** The number of the message that a tuple of a mailbox's channel stands for. */
+  static int numberOf(ByteString tuple) {
+    return Integer.parseInt(tuple.toStringUtf8());
+  }
+
   /** Matches any message of this mailbox. */
   static Pattern patternOf(String mailbox) {
     return Patterns.any(ChannelId.newBuilder().setName(Mailbox.CHANNEL).setKey(mailbox).build());
@@ -98,16 +103,13 @@ final class Mailroom {
             .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
   }
 
-  /** Whether one of the match's mailboxes holds a message that was delivered, and is not taken. */
-  boolean hasAMessageFor(Wait.Matching match) {
-    return match.wants().stream()
-        .anyMatch(it -> isMailbox(it) && interpreter.channels().holdsPrivately(it.channel()));
-  }
-
   /** Follows the event that records this. */
   void deliver(Answer message) {
     var envelope = message.getEnvelope();
     delivered.put(envelope.getMailbox(), envelope.getNumber() + 1);
+    if (interpreter.conversation().isDropped(envelope.getMailbox(), envelope.getNumber())) {
+      return;
+    }
     var channel = patternOf(envelope.getMailbox()).getChannel();
     var number = ByteString.copyFromUtf8(Integer.toString(envelope.getNumber()));
     interpreter.channels().put(0, channel, false, number, 1);
@@ -116,8 +118,7 @@ final class Mailroom {
 
   /** Returns the message that a tuple of the mailbox's channel stands for. */
   Message<?, ?> open(String mailbox, ByteString number) {
-    var message =
-        Objects.requireNonNull(calls.message(mailbox, Integer.parseInt(number.toStringUtf8())));
+    var message = Objects.requireNonNull(calls.message(mailbox, numberOf(number)));
     var type = interpreter.program().mailboxes().bodyOf(mailbox);
     var body = Decoder.INPUT.decode(message.getBody(), type);
     return new Message<Record, Record>(mailbox, message.getEnvelope().getId(), body);
@@ -171,12 +172,7 @@ final class Mailroom {
     }
   }
 
-  boolean hasTaken(ByteString message) {
-    var envelope = Objects.requireNonNull(calls.answerTo(message)).getEnvelope();
-    return envelope.getNumber() < takenFrom(envelope.getMailbox());
-  }
-
-  private int takenFrom(String mailbox) {
+  int takenFrom(String mailbox) {
     return (int) (deliveredTo(mailbox) - interpreter.channels().privateCopies(patternOf(mailbox)));
   }
 

@@ -4,6 +4,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Ruling;
 import java.util.List;
 
 /** Why an execution stopped running. */
@@ -34,6 +35,9 @@ public sealed interface Pause {
 
   /** The run holds a yes that has been released, and must be rewound to before this event. */
   record Rewinding(long event) implements Pause {}
+
+  /** A {@link Review} has come to its decision. */
+  record Ruled(Ruling ruling) implements Pause {}
 
   /** The program returned: these deltas are to be committed, if its claims hold. */
   record Returned(Ending ending, List<Delta> deltas) implements Pause {}

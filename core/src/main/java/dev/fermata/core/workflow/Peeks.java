@@ -7,7 +7,6 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
-import dev.fermata.core.workflow.matching.Withheld;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +117,7 @@ final class Peeks {
         new Wait.Matching(
             List.of(peek.want()), List.of(peek.asked()), Wait.Form.OPTIONAL_TUPLE, false, null);
     var fit = new RecordFit(match, interpreter.malformed(), interpreter.program().hash());
-    var finding = reading.match(match.wants(), fit, Withheld.NOTHING);
+    var finding = reading.match(match.wants(), fit);
     reading = null;
     MalformedTuples.requireNoneLeftOut(branch, match, finding);
     return finding.getPicksCount() == 0 ? ByteString.EMPTY : finding.getPicks(0).getTuple();

@@ -76,6 +76,13 @@ final class ProgramLog {
   }
 
   void drainInto(Progress.Builder progress) {
+    addTo(progress);
+    failed = FailedBranches.getDefaultInstance();
+    lines.clear();
+    dropped = 0;
+  }
+
+  void addTo(Progress.Builder progress) {
     progress.addAllLog(lines);
     if (dropped > 0) {
       progress.addLog(
@@ -86,8 +93,5 @@ final class ProgramLog {
     if (hasFailedBranches()) {
       progress.setFailedBranches(failed);
     }
-    failed = FailedBranches.getDefaultInstance();
-    lines.clear();
-    dropped = 0;
   }
 }

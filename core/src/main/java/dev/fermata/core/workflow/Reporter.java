@@ -26,7 +26,7 @@ final class Reporter {
       Comparator.comparing(Held::name).thenComparing(Held::value).thenComparingInt(Held::branch);
 
   private final Tree tree;
-  private final Transcript transcript;
+  private final Outputs outputs;
 
   /** Those of branches that have ended stay until the next use. */
   private final List<Held> labels = new ArrayList<>(0);
@@ -38,15 +38,15 @@ final class Reporter {
 
   Runnable afterAChange = () -> {};
 
-  Reporter(Tree tree, Transcript transcript) {
-    this.transcript = transcript;
+  Reporter(Tree tree, Outputs outputs) {
+    this.outputs = outputs;
     this.tree = tree;
   }
 
   void publish(Branch branch, ByteString json) {
     Budget.PROGRESS_BYTES.check(json.size());
     if (!json.equals(progress)) {
-      transcript.reported(branch, Keys.hash(json));
+      outputs.reported(branch, Keys.hash(json));
     }
     progress = json;
     report = null;
@@ -69,7 +69,7 @@ final class Reporter {
     for (var label : given) {
       change += Keys.hash(ByteString.copyFromUtf8(name + "=" + label.value));
     }
-    transcript.reported(branch, change);
+    outputs.reported(branch, change);
     afterAChange.run();
   }
 

@@ -20,7 +20,6 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import dev.fermata.core.workflow.matching.Want;
-import dev.fermata.core.workflow.matching.Withheld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -196,7 +195,7 @@ final class Reservations {
       var tuple = Patterns.exactly(open.channel(), pick.getTuple());
       wants.add(new Want(1, Want.Verb.TAKE, tuple, true, pick.getCopies()));
     }
-    var same = interpreter.channels().match(wants, (_, it) -> fit.test(0, it), Withheld.NOTHING);
+    var same = interpreter.channels().match(wants, (_, it) -> fit.test(0, it));
     if (same.getPicksCount() == 0) {
       return found;
     }

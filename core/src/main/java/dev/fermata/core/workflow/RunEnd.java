@@ -40,9 +40,10 @@ final class RunEnd {
     return failed;
   }
 
-  /** Whether the program has asked for an abort. */
-  boolean hasAborted() {
-    return end instanceof Pause.Aborted && !failed;
+  /** Whether it has returned or aborted, as opposed to being paused or rewound. */
+  boolean isFinal() {
+    return end instanceof Pause.Returned
+        || (end instanceof Pause.Aborted(var it) && !it.getPause());
   }
 
   /** What a waiver would be for, once it has stopped in a conflict. */
@@ -55,12 +56,12 @@ final class RunEnd {
     return endWith(why.pause(true));
   }
 
-  Pause doubting(ReplyCheck.Doubt doubt) {
-    return conflict(conflicts().over(doubt));
-  }
-
   Pause stopped(Stop stop) {
     var run = interpreter.get();
+    if (stop.isFailure() && stop.pause().ending().getReason().equals(Conflicts.REASON)) {
+      return conflict(
+          new ConflictFinder.Found(stop, List.of(run.conversation().guard().askForWaiver())));
+    }
     failed = stop.isFailure();
     boolean pauses =
         stop.isDivergence()
@@ -68,14 +69,6 @@ final class RunEnd {
             : run.program().pausesOnFailure(run.start().getType());
     var ending = stop.pause(failed && pauses).ending();
 
-    if (!ending.getPause() && !run.isReplaying()) {
-      run.transcript().goLive();
-      var conflict = conflicts().beforeAborting();
-      if (conflict != null) {
-        return conflict(conflict);
-      }
-      run.transcript().depart();
-    }
     if (!ending.getPause()) {
       run.channels().claims().end();
     }
@@ -106,12 +99,11 @@ final class RunEnd {
     if (recorded != null) {
       throw journal.diverged(recorded, "the program returns", Location.UNKNOWN);
     }
-    run.transcript().goLive();
+
     var conflict = conflicts().beforeActing(null);
     if (conflict != null) {
       return conflict(conflict);
     }
-    run.transcript().depart();
 
     var ending = Ending.newBuilder().setCommitted(true).setResult(run.result(root));
     if (root.commitActions != CommitActions.getDefaultInstance()) {
@@ -121,7 +113,7 @@ final class RunEnd {
     run.channels().claims().end();
 
     if (root.commitActions.getParticipantsCount() > 0 && !run.ledger().isOnTrial()) {
-      vote = new Vote(run.calls(), run.names(), run.transcript());
+      vote = new Vote(run.calls(), run.names());
       var instead = vote.take(root);
       if (instead != null) {
         return instead instanceof Pause.Waiting ? instead : endWith(instead);

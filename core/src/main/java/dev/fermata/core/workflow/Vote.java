@@ -24,11 +24,10 @@ final class Vote {
 
   private final KnownCalls calls;
   private final Names names;
-  private final Transcript transcript;
+
   private final List<Confirm> asked = new ArrayList<>();
 
-  Vote(KnownCalls calls, Names names, Transcript transcript) {
-    this.transcript = transcript;
+  Vote(KnownCalls calls, Names names) {
     this.calls = calls;
     this.names = names;
   }
@@ -50,7 +49,6 @@ final class Vote {
       if (!calls.isAwaited(key)) {
         calls.attach(participant.toBuilder().setCall(key).build(), root);
         calls.use(key);
-        transcript.called(root, participant);
       }
       if (answer == null) {
         return new Pause.Waiting(List.of());

@@ -46,6 +46,14 @@ sealed interface Wait {
       return wants.stream().anyMatch(it -> it.shared() && it.takes());
     }
 
+    /** Whether this want is for committed tuples whose channel is not declared as stock. */
+    boolean mayCarryAReply(int want) {
+      return wants.get(want).shared()
+          && form != Form.RESERVED
+          && !asked.isEmpty()
+          && !asked.get(want).pattern().channel().isStock();
+    }
+
     boolean hasMailbox() {
       for (int i = 0; i < wants.size(); i++) {
         if (Mailroom.isMailbox(wants.get(i))) {

@@ -7,10 +7,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Checkpoint;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.Ruling;
 import dev.fermata.core.schema.Segment;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.Event;
@@ -22,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The least that an execution needs around it: a home, a space, and services that echo. */
 final class ExecutionHarness {
@@ -46,11 +51,15 @@ final class ExecutionHarness {
   Consumer<Progress> afterDrain = _ -> {};
   long wallMillis = 1_000;
 
+  /** That of the last review. */
+  Ruling ruling = Ruling.getDefaultInstance();
+
   private final Program program;
   private final Start start;
   private final List<Segment> segments = new ArrayList<>();
   private final Map<ByteString, Answer> answers = new LinkedHashMap<>();
   private final Map<ByteString, CallFacts> facts = new LinkedHashMap<>();
+  private @Nullable ConversationState conversation;
   private long length;
 
   ExecutionHarness(Program program, String type, FakeSpace space) {
@@ -66,6 +75,7 @@ final class ExecutionHarness {
     this.space = space;
     start = history.getStart();
     length = history.getUntil();
+    conversation = history.hasConversation() ? history.getConversation() : null;
     segments.addAll(history.getSegmentsList());
     history.getAnswersList().forEach(answer -> answers.put(answer.getCall(), answer));
     history.getFactsList().forEach(each -> facts.put(each.getCall(), each));
@@ -155,12 +165,54 @@ final class ExecutionHarness {
   /** Does what a worker does about stale claims, and says whether there were any. */
   boolean rewindIfStale() {
     var stale = execution.claims().stream().filter(claim -> !space.holds(claim)).toList();
-    if (!stale.isEmpty()) {
-      long event = execution.firstEventBehind(stale);
-      var rewound = execution.rewind(event);
-      execution = rewound != null ? rewound : Execution.resume(program, history(event, event));
+    if (stale.isEmpty()) {
+      return false;
     }
-    return !stale.isEmpty();
+    long event = execution.firstEventBehind(stale);
+    if (event >= execution.reviewBefore()) {
+      retry(event, RetryTerms.getDefaultInstance());
+      return true;
+    }
+    ruling = review(stale, event);
+    switch (ruling.getKindCase()) {
+      case RETRY -> retry(ruling.getRetry().getEvent(), ruling.getRetry().getTerms());
+      case ADOPT -> replaceJournal(ruling.getAdopt());
+      case ABORT -> replaceJournal(ruling.getAbort().getProgress());
+      case PAUSE -> replaceJournal(ruling.getPause().getProgress());
+      case GO_ON, BLOCKED, RELOAD, KIND_NOT_SET -> {}
+    }
+    return true;
+  }
+
+  private Ruling review(List<Claim> stale, long event) {
+    var request =
+        Review.requestFor(
+            stale, execution::firstEventBehind, execution.unsent(), execution.hasEnded());
+    var review =
+        new Review(program, history(event, request.getUnsent().getSegment().getFrom()), request);
+    while (true) {
+      switch (review.run(wallMillis, () -> false)) {
+        case Pause.Reading reading -> review.found(space.find(reading.find()));
+        case Pause.Ruled(var decided) -> {
+          return decided;
+        }
+        default -> throw new AssertionError("a review only reads and rules");
+      }
+    }
+  }
+
+  private void retry(long event, RetryTerms terms) {
+    var rewound = execution.rewind(event, terms);
+    execution =
+        rewound != null
+            ? rewound
+            : Execution.resume(
+                program, history(event, event).toBuilder().setRetryTerms(terms).build());
+  }
+
+  private void replaceJournal(Progress progress) {
+    store(progress);
+    execution = Execution.resume(program, history());
   }
 
   History history() {
@@ -175,6 +227,9 @@ final class ExecutionHarness {
         .filter(segment -> segment.getFrom() + segment.getCount() > history.getCheckpoint().getAt())
         .forEach(history::addSegments);
     history.addAllFacts(facts.values());
+    if (conversation != null) {
+      history.setConversation(conversation);
+    }
     return history.addAllAnswers(answers.values()).addAllOpenCalls(open.keySet()).build();
   }
 
@@ -207,6 +262,9 @@ final class ExecutionHarness {
     checkpoints.removeIf(checkpoint -> checkpoint.getAt() > segment.getFrom());
     segments.add(segment);
     length = segment.getFrom() + segment.getCount();
+    if (progress.hasConversation()) {
+      conversation = progress.getConversation();
+    }
     if (progress.hasCheckpoint()) {
       checkpoints.add(progress.getCheckpoint());
     }
@@ -224,7 +282,7 @@ final class ExecutionHarness {
   }
 
   private void record(Intent intent) {
-    if (!Keys.isLasting(intent.getCall())) { // Those are the memos of the transcript.
+    if (!Keys.isLasting(intent.getCall())) { // Those are the memos of waivers.
       sent.add(intent);
     }
     answers.remove(intent.getCall());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import dev.fermata.core.schema.Position;
 import org.junit.jupiter.api.Test;
 
 class PeeksTest {
@@ -50,7 +51,7 @@ class PeeksTest {
 
     assertThat(execution.run(0)).isInstanceOf(Pause.Yielded.class);
     assertThat(execution.needsCheck()).isTrue();
-    execution.checked();
+    execution.checked(Position.getDefaultInstance());
     assertThat(execution.drain().getIntentsList()).isEmpty();
     assertThat(((Pause.Reading) execution.run(0)).find().getPeek()).isTrue();
   }

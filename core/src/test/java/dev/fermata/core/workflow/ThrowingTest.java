@@ -69,7 +69,9 @@ class ThrowingTest {
     assertThatThrownBy(() -> Execution.resume(PROGRAM, harness.history()))
         .isInstanceOf(Execution.DamagedCheckpoint.class);
 
-    assertThat(harness.execution.rewind(harness.length() - 1)).as("it must be loaded").isNull();
+    assertThat(harness.execution.rewind(harness.length() - 1, null))
+        .as("it must be loaded")
+        .isNull();
     harness.execution.reloadCheckpoint();
     assertThat(harness.result()).isEqualTo("6");
   }

@@ -43,10 +43,15 @@ record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guard
 
   private void resume(Exchange exchange, Stamp stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    var labels = exchange.labelsBeside("stamp", "reason", "waive");
+    var labels = exchange.labelsBeside("stamp", "reason", "waive", "accept");
 
     boolean waive = Parameters.flag("waive", exchange.parameter("waive"));
-    Function<String, Intervention> resume = waive ? Intervention::waive : Intervention::resume;
+    boolean accept = Parameters.flag("accept", exchange.parameter("accept"));
+    if (waive && accept) {
+      throw new IllegalArgumentException("Give either waive or accept, but not both.");
+    }
+    Function<String, Intervention> resume =
+        accept ? Intervention::accept : waive ? Intervention::waive : Intervention::resume;
     intervene(
         exchange, id -> resume.apply(id).ifPausedAs(reason).ifLabelled(labels).stamped(stamp));
   }

@@ -802,7 +802,11 @@ paths:
         - $ref: '#/components/parameters/PauseReason'
         - name: waive
           in: query
-          description: A workflow that is paused as conflict goes on without the deeds that it owes. Otherwise it meets the same conflict again.
+          description: A workflow that is paused as conflict goes on without the deeds that it owes. If a match has changed since a reply, it runs again from that match, without the messages that have come since. Otherwise it meets the same conflict again.
+          schema: { type: boolean, default: false }
+        - name: accept
+          in: query
+          description: A workflow whose pause offers this commits with the changed values that the pause names. Any other is left paused. It cannot be combined with waive.
           schema: { type: boolean, default: false }
       responses:
         '200': { $ref: '#/components/responses/Status' }

@@ -41,8 +41,10 @@ class UnsentMemosTest implements Sandbox.Session {
     var local = Execution.resume(program, history);
     local.run(0);
 
-    assertThat(remote.undrainedMemos()).isNotEmpty().isEqualTo(local.undrainedMemos());
-    assertThat(remote.undrainedMemos()).noneMatch(Intent::getWithItsCalls);
+    assertThat(remote.unsent().getIntentsList())
+        .isNotEmpty()
+        .isEqualTo(local.unsent().getIntentsList());
+    assertThat(remote.unsent().getIntentsList()).noneMatch(Intent::getWithItsCalls);
     var appended = Execution.resume(program, history);
     appended.run(0);
     assertThat(remote.drain().getIntentsList())

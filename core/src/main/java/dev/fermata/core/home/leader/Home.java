@@ -484,7 +484,10 @@ public final class Home {
   }
 
   private HomeResponse resume(WorkflowState workflow, HomeCommand command) {
-    boolean resumes = workflow.isPaused() && isMeant(workflow, command);
+    boolean resumes =
+        workflow.isPaused()
+            && isMeant(workflow, command)
+            && !(command.getAccept() && workflow.status().getPaused().getAcceptance().isEmpty());
     if (resumes) {
       if (command.getRetriesOldFailures()) {
         new OldFailures(workflow).convert();

@@ -237,6 +237,7 @@ public final class HomeLeader implements Home.Listener {
                   .setResume(request.getResume())
                   .setSendsOnlyNamed(true)
                   .setWaive(request.getWaive())
+                  .setAccept(request.getAccept())
                   .build(),
               reply);
       case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);

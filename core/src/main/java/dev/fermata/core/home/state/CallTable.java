@@ -514,6 +514,15 @@ public final class CallTable {
     }
   }
 
+  /** Tells later runs that an operator has agreed to what this memo stands for. */
+  void waive(ByteString memo) {
+    var entry = find(memo);
+    if (entry != null) {
+      entry.waived = true;
+      changed(entry);
+    }
+  }
+
   /** Whether an open call is being sent, or is about to be. */
   boolean expectsAResponse() {
     return open.stream()

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.state;
 
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.History;
@@ -85,9 +86,20 @@ public final class HistoryPages {
       WorkflowState workflow, long from, long until, History.Builder page) {
     page.setStart(workflow.start()).setUntil(until).setAppended(!workflow.isNew());
     workflow.chronicle().addReportTo(page);
+    var conversation = workflow.conversation();
+    if (conversation != null) {
+      page.setConversation(conversation);
+    }
     page.setMayHaveOlderRewinds(
         !workflow.start().getKeepsTranscript() && workflow.chronicle().hasRewinds());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
+  }
+
+  /** An earlier release kept only a receipt of an answer that was posted. */
+  private static void markIfPosted(Answer.Builder answer, Receipts receipts) {
+    if (receipts.bytes() > 0 && receipts.has(answer.clone().clearAfterUnknownOutcome().build())) {
+      answer.setPosted(true);
+    }
   }
 
   private static @Nullable HistoryCursor fill(
@@ -113,6 +125,9 @@ public final class HistoryPages {
     int answer = cursor.getAnswer();
     while (event >= until && answer < answers && bytes < PAGE_BYTES) {
       bytes += calls.answers.addTo(page, answer++);
+      if (!workflow.start().getMarksPosts()) {
+        markIfPosted(page.getAnswersBuilder(page.getAnswersCount() - 1), workflow.receipts);
+      }
     }
     if (event < until || answer < answers) {
       return cursor.toBuilder().clearCheckpointPiece().setEvent(event).setAnswer(answer).build();

@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Intent;
@@ -67,6 +68,7 @@ public final class WorkflowState {
 
   private Phase phase;
   private OperatorFence operatorFence;
+  private @Nullable ConversationState conversation;
   private long firstAttemptWallMillis;
 
   /** Its status, once that can no longer change. */
@@ -93,6 +95,7 @@ public final class WorkflowState {
     promisedWallMillis = record.getPromisedWallMillis();
     filing = new Filing(record);
     contender = record.getContender();
+    conversation = record.hasConversation() ? record.getConversation() : null;
     children = record.getChildrenList();
     receipts = new Receipts(record);
   }
@@ -346,6 +349,9 @@ public final class WorkflowState {
       journal.append(progress);
       journalBytes += progress.getSegment().getEvents().size();
     }
+    if (progress.hasConversation()) {
+      conversation = progress.getConversation();
+    }
     if (calls.append(append, time)) {
       chronicle.madeNewDeed();
     }
@@ -419,6 +425,7 @@ public final class WorkflowState {
     firstAttemptWallMillis = contender.getSince();
     contender = Contender.getDefaultInstance();
     chronicle.ended();
+    conversation = null;
     if (!start.getOnEnd().isEmpty()) {
       calls.detach(EndNotice.of(start, chronicle.newStatus().setEnding(ending).build()), time);
     }
@@ -460,6 +467,9 @@ public final class WorkflowState {
   public void resume(HomeCommand resume, long time) {
     if (phase instanceof Phase.Held(var paused)) {
       calls.endConflict(resume.getWaive());
+      if (resume.getAccept()) {
+        calls.waive(paused.getAcceptance());
+      }
       new WithheldDeeds(calls).resume(paused, resume, time);
       enter(new Phase.Running(null));
     }
@@ -523,6 +533,10 @@ public final class WorkflowState {
 
   public Receipt receiptAfterPurge(Answer answer) {
     return receipts.has(answer) ? Receipt.REPEATED : Receipt.TOO_LATE;
+  }
+
+  @Nullable ConversationState conversation() {
+    return conversation;
   }
 
   Journal journal() {
@@ -590,6 +604,9 @@ public final class WorkflowState {
     }
     if (!contender.getWorkflow().isEmpty()) {
       record.setContender(contender);
+    }
+    if (conversation != null) {
+      record.setConversation(conversation);
     }
     filing.writeTo(record);
     children.forEach(record::addChildren);

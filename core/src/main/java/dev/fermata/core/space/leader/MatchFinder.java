@@ -56,7 +56,7 @@ final class MatchFinder {
   }
 
   Found find(Find find) {
-    var found = committed(find);
+    var found = committed(find).toBuilder().setApplied(space.recent.highest()).build();
     var channel = find.getPattern().getChannel();
     if (find.getWorkflow().isEmpty() || !space.channels.hasTickets(channel)) {
       return found;

@@ -29,15 +29,14 @@ final class Matcher {
   private final PageCache pageCache;
   private final List<Want> wants;
   private final Fit fit;
-  private final Withheld fromReads;
-  private Withheld fromTakes;
+
+  private Withheld fromTakes = Withheld.NOTHING;
   private boolean takesOnlyFree;
   private final Finding.Builder finding = Finding.newBuilder();
 
-  Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit, Withheld withheld) {
+  Matcher(Deltas privateTuples, PageCache pageCache, List<Want> wants, Fit fit) {
     this.fit = fit;
-    this.fromReads = withheld;
-    this.fromTakes = withheld;
+
     this.privateTuples = privateTuples;
     this.pageCache = pageCache;
     this.wants = wants;
@@ -124,8 +123,8 @@ final class Matcher {
     if (!takesReserved(finding)) {
       return;
     }
-    var free = new Matcher(privateTuples, pageCache, wants, fit, fromReads);
-    free.fromTakes = fromReads.or(pageCache::reservedAmong);
+    var free = new Matcher(privateTuples, pageCache, wants, fit);
+    free.fromTakes = pageCache::reservedAmong;
     free.takesOnlyFree = true;
     free.choose();
     finding.clearPicks();
@@ -312,7 +311,7 @@ final class Matcher {
     if (!want.shared()) {
       return privateTuples.gatherAdded(want.pattern(), enough);
     }
-    var withheld = want.takes() ? fromTakes : fromReads;
+    var withheld = want.takes() ? fromTakes : Withheld.NOTHING;
     Predicate<ByteString> fits = tuple -> fit.test(index, tuple);
     var filter = fit.filterOf(index);
     boolean freeOnly = takesOnlyFree && want.takes() && !Patterns.isExact(want.pattern());

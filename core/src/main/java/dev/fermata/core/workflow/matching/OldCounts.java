@@ -40,7 +40,7 @@ final class OldCounts {
   void confirm(OwnChannels channels) throws PageWanted {
     for (; confirmed < counts.size(); confirmed++) {
       var count = counts.get(confirmed);
-      if (channels.match(count.wants, count.fit, Withheld.NOTHING).getCount() != count.number) {
+      if (channels.match(count.wants, count.fit).getCount() != count.number) {
         confirmed = counts.size();
       } else if (confirmed == counts.size() - 1 && !inherited) {
         claims.withdrawAll();

@@ -154,15 +154,8 @@ public final class OwnChannels {
   }
 
   /** Returns what these wants would find now. Nothing is claimed until {@link #apply}. */
-  public Finding match(List<Want> wants, Fit fit, Withheld withheld) throws PageWanted {
-    var finding = new Matcher(privateTuples, pageCache, wants, fit, withheld).match();
-    if (finding.getCeilingsCount() > 0 && withheld.hidAny()) {
-      var plain = new Matcher(privateTuples, pageCache, wants, fit, Withheld.NOTHING).match();
-      finding =
-          plain.getAlternative() == finding.getAlternative() && !wants.getFirst().isForAll()
-              ? plain.toBuilder().clearPicks().addAllPicks(finding.getPicksList()).build()
-              : finding.toBuilder().setOverlooks(true).build();
-    }
+  public Finding match(List<Want> wants, Fit fit) throws PageWanted {
+    var finding = new Matcher(privateTuples, pageCache, wants, fit).match();
     pageCache.matchEnded();
     if (!isReadOnly() || Want.firstShared(wants) == null) {
       return finding;
@@ -246,8 +239,13 @@ public final class OwnChannels {
         : finding.hasSnapshot();
   }
 
+  /** Returns the claims that {@link #apply} would add for a finding, without their margins. */
+  public List<Claim> claimsOf(Finding finding, List<Want> wants) {
+    return claimsBehind(finding, wants, (_, _, _) -> 0);
+  }
+
   /** Returns claims on the space under which a failed match would fail again. */
-  public List<Claim> blockedOn(Finding failed, List<Want> wants, Withheld withheld) {
+  public List<Claim> blockedOn(Finding failed, List<Want> wants) {
     if (hasSnapshot()) {
       return List.of();
     }
@@ -256,7 +254,6 @@ public final class OwnChannels {
     var taken = wants.stream().filter(it -> it.takes() && !filtered).map(Want::pattern).toList();
     return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
         .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())))
-        .map(it -> it.hasMax() ? it.setMax(it.getMax() + withheld.metOf(it.getPattern())) : it)
         .map(Claim.Builder::build)
         .toList();
   }
@@ -266,7 +263,7 @@ public final class OwnChannels {
     var until = new ArrayList<Claim>();
     boolean isChoice = wants.getFirst().alternative() != wants.getLast().alternative();
     if (isChoice) {
-      var matcher = new Matcher(privateTuples, pageCache, wants, fit, Withheld.NOTHING);
+      var matcher = new Matcher(privateTuples, pageCache, wants, fit);
       until.addAll(claimsBehind(matcher.matchDespiteReservations(), wants, (_, _, _) -> 0));
     }
     var taken = wants.stream().filter(it -> it.shared() && it.takes()).map(Want::channel);
@@ -286,15 +283,11 @@ public final class OwnChannels {
     expiredWaits.taken.merge(branch, parent);
   }
 
-  /**
-   * Drops what these branches staged. Returns a surviving branch that depended on it, if any.
-   *
-   * @param returned hears of the committed copies that they took from channels with a timeout
-   */
-  public Optional<Integer> drop(Set<Integer> branches, Visitor changed, Visitor returned) {
+  /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
+  public Optional<Integer> drop(Set<Integer> branches, Visitor changed) {
     var _ = notes.drop(branches, (_, _, _) -> {});
     var survivor = staging.drop(branches, changed);
-    var _ = expiredWaits.taken.drop(branches, returned);
+    var _ = expiredWaits.taken.drop(branches, (_, _, _) -> {});
     return survivor;
   }
 

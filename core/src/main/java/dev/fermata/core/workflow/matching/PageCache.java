@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
@@ -23,6 +24,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,13 @@ public final class PageCache {
 
     long asOfReturns;
 
+    /** What its shard had applied by the first page. Null until then, and for a guess. */
+    @Nullable Position applied;
+
     void add(Found page) {
+      if (applied == null && page.hasApplied()) {
+        applied = page.getApplied();
+      }
       for (var row : page.getRowsList()) {
         rows.add(row);
         // Steering passes over such a row, unless it has searched all the rest in vain.
@@ -279,21 +287,67 @@ public final class PageCache {
   }
 
   /**
-   * When a picked tuple had enough copies. A shard knows that only of its first and its last copy,
-   * so all but the last count as first. It is the lowest position if no page has the tuple.
+   * When a picked tuple had enough copies, or null if no page says so. A shard knows that only of
+   * its first and its last copy.
+   *
+   * @param atTheLatest whether the copies between those count as the last, or else as the first
    */
-  public Position cameAt(Want want, SeenCopies pick) {
-    var cursor = cursors.getOrDefault(want.pattern(), new Cursor());
+  public @Nullable Position cameAt(Want want, SeenCopies pick, boolean atTheLatest) {
     long needed = pick.getCopies() - staged(want, pick.getTuple());
-    for (int i = cursor.firstLeft; needed > 0 && i < cursor.rows.size(); i++) {
+    if (needed <= 0) {
+      return Position.getDefaultInstance();
+    }
+    var cursor = cursors.get(want.pattern());
+    for (int i = cursor == null ? 0 : cursor.firstLeft;
+        cursor != null && cursor.applied != null && i < cursor.rows.size();
+        i++) {
       var row = cursor.rows.get(i);
       if (row.getTuple().equals(pick.getTuple())) {
-        return needed < row.getCount()
+        return needed < row.getCount() && (needed == 1 || !atTheLatest)
             ? row.getFirstPut()
             : SerialOrder.later(row.getFirstPut(), row.getLastPut());
       }
     }
-    return Position.getDefaultInstance();
+    return null;
+  }
+
+  /**
+   * A position by which the committed tuples that these wants have picked were put, or null if that
+   * is not known.
+   */
+  public @Nullable Position cameBy(List<Want> wants, Finding finding, IntPredicate counts) {
+    var latest = Position.getDefaultInstance();
+    for (var pick : finding.getPicksList()) {
+      var want = wants.get(pick.getWant());
+      if (want.shared() && counts.test(pick.getWant())) {
+        var cameAt = cameAt(want, pick, true);
+        if (cameAt == null) {
+          return null;
+        }
+        latest = SerialOrder.later(latest, cameAt);
+      }
+    }
+    return latest;
+  }
+
+  /**
+   * A position by which all was put that the finding could have picked in place of its tuples. It
+   * is null if that is not known, or if no other tuple would do.
+   */
+  public @Nullable Position readAt(List<Want> wants, Finding finding) {
+    Position earliest = null;
+    for (var pick : finding.getPicksList()) {
+      var want = wants.get(pick.getWant());
+      if (want.shared() && !Patterns.isExact(want.pattern())) {
+        var cursor = cursors.get(want.pattern());
+        if (readOnly || cursor == null || cursor.applied == null) {
+          return null;
+        }
+        earliest =
+            earliest == null ? cursor.applied : SerialOrder.earlier(earliest, cursor.applied);
+      }
+    }
+    return earliest;
   }
 
   /** The net change that is staged for a tuple. */
@@ -323,7 +377,7 @@ public final class PageCache {
       throws PageWanted {
     var pattern = want.pattern();
     var found = staging.net.gatherAdded(pattern, enough);
-    if (found.total() >= enough || withheld.isAll) {
+    if (found.total() >= enough) {
       return found;
     }
     for (var tuple : want.isSteerable() ? preferred.apply(pattern) : List.<ByteString>of()) {

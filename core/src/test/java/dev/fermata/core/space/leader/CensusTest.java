@@ -15,7 +15,6 @@ import dev.fermata.core.workflow.matching.Fit;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import dev.fermata.core.workflow.matching.Want;
-import dev.fermata.core.workflow.matching.Withheld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -135,7 +134,7 @@ class CensusTest {
         };
     while (true) {
       try {
-        var finding = channels.match(wants, fit, Withheld.NOTHING);
+        var finding = channels.match(wants, fit);
         channels.apply(finding, wants, new Root(0), 0);
         return new Counted(finding, channels.claims().all());
       } catch (PageWanted _) {

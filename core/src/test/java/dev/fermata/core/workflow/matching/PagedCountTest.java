@@ -22,7 +22,7 @@ class PagedCountTest {
     var second = pageOf("{\"bob\":1}", "{\"ann\":2}");
     while (true) {
       try {
-        assertThat(channels.match(wants, Fit.ANY, Withheld.NOTHING).getCount()).isEqualTo(2);
+        assertThat(channels.match(wants, Fit.ANY).getCount()).isEqualTo(2);
         return;
       } catch (PageWanted _) {
         var find = channels.pageCache().wanted().getFirst();

@@ -23,14 +23,13 @@ class ReservedPagesTest {
     answer(List.of(new Want(1, Want.Verb.READ, second, true, 1)), seat(2, 4, 3));
     answer(take, seat(1, 1, 1), seat(2, 1, 0));
 
-    assertThat(channels.match(take, Fit.ANY, Withheld.NOTHING).getPicksList())
+    assertThat(channels.match(take, Fit.ANY).getPicksList())
         .map(pick -> pick.getTuple())
         .containsExactly(second.getExact());
   }
 
   private void answer(List<Want> wants, Row... rows) {
-    assertThatThrownBy(() -> channels.match(wants, Fit.ANY, Withheld.NOTHING))
-        .isInstanceOf(PageWanted.class);
+    assertThatThrownBy(() -> channels.match(wants, Fit.ANY)).isInstanceOf(PageWanted.class);
     channels.pageCache().found(Found.newBuilder().addAllRows(List.of(rows)).build());
   }
 

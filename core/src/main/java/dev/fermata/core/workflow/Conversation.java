@@ -1,0 +1,266 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.ConversationState;
+import dev.fermata.core.schema.ConversationState.Saying;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks what the outside has heard from a run, and which inputs are replies to that. See
+ * journal/replay-retry-or-pause.md.
+ *
+ * <p>A <em>reply</em> is a message, an answer to a deed that was posted later, or a tuple that was
+ * put after the workflow had said something, unless its channel is stock. A {@link Review} will not
+ * retry a match that a reply has followed, and the {@link ReplyGuard} judges the replies that come
+ * after a journal has been cut.
+ *
+ * <p>Invariant: the home stores the {@link ConversationState} together with the events that it
+ * describes. So a run finds out about every cut of its journal, whoever has made it.
+ */
+public final class Conversation {
+  /** What a new run is told of the one before it. */
+  record Inherited(
+      @Nullable ConversationState state, @Nullable RetryTerms terms, boolean mayHaveOlderRewinds) {
+    static Inherited from(History history) {
+      return new Inherited(
+          history.hasConversation() ? history.getConversation() : null,
+          history.hasRetryTerms() ? history.getRetryTerms() : null,
+          history.getMayHaveOlderRewinds());
+    }
+  }
+
+  /** How many sayings and replies are remembered. Forgetting one can only cause a pause. */
+  static final int REMEMBERED = 8;
+
+  private final Interpreter interpreter;
+  private final JournalTail journal;
+  private final ConversationState.Builder state;
+  private final ReplyGuard guard;
+
+  /** A position that precedes all that the run has yet to say. */
+  private Position present = Position.getDefaultInstance();
+
+  /** The last event that delivered a message, a posted answer or a timer. */
+  private long lastInput;
+
+  private boolean hasReadData;
+
+  /** The journal must be at its checkpoint. */
+  Conversation(Interpreter interpreter, JournalTail journal, Inherited inherited) {
+    this.interpreter = interpreter;
+    this.journal = journal;
+    var stored = inherited.state();
+    state = stored == null ? ConversationState.newBuilder() : stored.toBuilder();
+    guard = new ReplyGuard(interpreter, journal, state, inherited);
+    // A checkpoint does not say what came before it.
+    lastInput = journal.position();
+    hasReadData = journal.position() > 0;
+    if (stored == null && journal.length() > 0) {
+      // An earlier release has run it, which may have said anything after any match.
+      state.setEvents(journal.length()).addSayingsBuilder().setEvents(journal.length());
+    }
+  }
+
+  /** Notes a check that came after a drain, and before the drained progress was appended. */
+  public static void checkedAt(ConversationState.Builder state, Position position) {
+    int last = state.getSayingsCount() - 1;
+    if (last >= 0 && state.getSayings(last).getEvents() == state.getEvents()) {
+      var saying = state.getSayings(last);
+      var after = SerialOrder.later(saying.getAfter(), position);
+      state.setSayings(last, saying.toBuilder().setAfter(after));
+    }
+  }
+
+  /** Whether the branch waits for a message, or for a tuple that is not stock. */
+  static boolean listens(@Nullable Wait wait) {
+    if (!(wait instanceof Wait.Matching match) || !Inputs.listens(match)) {
+      return false;
+    }
+    for (int want = 0; want < match.wants().size(); want++) {
+      if (match.mayCarryAReply(want)) {
+        return true;
+      }
+    }
+    return match.hasMailbox();
+  }
+
+  static boolean isPosted(Intent call, Answer answer) {
+    return answer.getPosted() && Ledger.isDeed(call);
+  }
+
+  ReplyGuard guard() {
+    return guard;
+  }
+
+  /** Whether a reply may be for something that this run has said. */
+  boolean hasSpoken() {
+    return state.getSayingsCount() > 0;
+  }
+
+  /** A match before this event needs a {@link Review} if it turns false. A later one is retried. */
+  long reviewBefore() {
+    return Math.max(lastInput, hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0);
+  }
+
+  /** Whether the next saying needs an exact position, to tell later replies from old tuples. */
+  boolean needsPosition() {
+    return hasReadData;
+  }
+
+  void checked(Position position) {
+    present = SerialOrder.later(present, position);
+  }
+
+  /** The same for a check of what the last drain has said. */
+  void checkedAfterTheDrain(Position position) {
+    checked(position);
+    checkedAt(state, position);
+  }
+
+  /** Whether a branch waits for a reply. */
+  boolean anyListens() {
+    return interpreter.inputs().anyListens()
+        && interpreter.tree().branches().stream().anyMatch(it -> listens(it.waitingFor));
+  }
+
+  /**
+   * Whether one of the finding's tuples may be a reply. A look for copies of one known tuple is
+   * none, since it learns only whether they are there, unless it polls for them.
+   */
+  boolean mayHoldAReply(Wait.Matching match, Finding finding) {
+    for (var pick : finding.getPicksList()) {
+      int want = pick.getWant();
+      if (match.mayCarryAReply(want)
+          && (Inputs.listens(match)
+              || !Patterns.isExact(match.wants().get(want).pattern())
+              || followsATimer())) {
+        return !finding.hasSnapshot();
+      }
+    }
+    return false;
+  }
+
+  /** Adds to a new finding what a review needs to know of its time. The guard may refuse it. */
+  Finding dated(Branch branch, Wait.Matching match, Finding finding) {
+    var pages = interpreter.channels().pageCache();
+    var readAt = pages.readAt(match.wants(), finding);
+    var dated = finding;
+    if (readAt != null) {
+      checked(readAt);
+      dated = dated.toBuilder().setReadAt(readAt).build();
+    }
+    if (!mayHoldAReply(match, finding)) {
+      return dated;
+    }
+    var cameAt = pages.cameBy(match.wants(), finding, match::mayCarryAReply);
+    guard.admitTuples(branch, match, cameAt);
+    long replyTo = 0;
+    for (var saying : state.getSayingsList()) {
+      if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
+        replyTo = saying.getEvents();
+      }
+    }
+    return dated.toBuilder().setReplyTo(replyTo).build();
+  }
+
+  /** Notes a match on the space, before it is journaled. */
+  void matching(Wait.Matching match, Finding finding) {
+    if (finding.getReplyTo() > 0) {
+      noteReply();
+    }
+    state.setMatchedUntil(Math.max(state.getMatchedUntil(), journal.position() + 1));
+    for (int want = 0; !hasReadData && want < match.wants().size(); want++) {
+      hasReadData =
+          match.mayCarryAReply(want) && !Patterns.isExact(match.wants().get(want).pattern());
+    }
+  }
+
+  /**
+   * Notes a match that takes or reads a message, before it is journaled. The guard may refuse it.
+   */
+  void receiving(Branch branch, String mailbox, int number) {
+    guard.admitMessage(branch, mailbox, number);
+    noteReply();
+  }
+
+  void messageDelivered() {
+    lastInput = journal.position();
+  }
+
+  /** Notes the answer of a call or timer, before it is journaled. The guard may refuse it. */
+  void answering(Branch branch, Intent call, Answer answer) {
+    if (isPosted(call, answer)) {
+      guard.admitPost(branch, call);
+      noteReply();
+    }
+    if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {
+      lastInput = journal.position();
+    }
+    guard.answered(call);
+  }
+
+  boolean isDropped(String mailbox, int number) {
+    return ReplyGuard.contains(state.getDroppedList(), mailbox, number);
+  }
+
+  /**
+   * Returns the state for a drain.
+   *
+   * @param speaks whether the drain shows the outside all that the run has said so far
+   */
+  ConversationState drain(boolean speaks) {
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+      state.setEvents(journal.length());
+      if (speaks) {
+        noteSaying();
+        guard.noteShown();
+      }
+    }
+    return state.build();
+  }
+
+  /** The state as of the last drain, with all doubts that the run has taken on since. */
+  ConversationState state() {
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+    }
+    return state.build();
+  }
+
+  private void noteSaying() {
+    long covered = hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0;
+    if (interpreter.outputs().hash() == state.getSaid() || state.getMatchedUntil() <= covered) {
+      return;
+    }
+    if (state.getSayingsCount() == REMEMBERED) {
+      // The oldest two become one, for which more tuples count as replies.
+      var merged = state.getSayings(0).toBuilder().setEvents(state.getSayings(1).getEvents());
+      state.setSayings(1, merged).removeSayings(0);
+    }
+    var saying = Saying.newBuilder().setEvents(journal.length());
+    state.addSayings(present.getCounter() == 0 ? saying : saying.setAfter(present));
+  }
+
+  private void noteReply() {
+    if (state.getRepliesCount() == REMEMBERED) {
+      state.removeReplies(0);
+    }
+    state.addReplies(
+        ConversationState.Reply.newBuilder()
+            .setEvent(journal.position())
+            .setState(guard.saidAndRead()));
+  }
+
+  boolean followsATimer() {
+    var last = interpreter.calls().factsOf(interpreter.lastAnswer);
+    return last != null && last.getKind() == Intent.Kind.TIMER;
+  }
+}

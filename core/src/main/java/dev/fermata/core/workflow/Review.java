@@ -1,0 +1,286 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.ReviewRequest;
+import dev.fermata.core.schema.Ruling;
+import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what follows when a match of a run has turned false: replay, retry or pause. See
+ * journal/replay-retry-or-pause.md.
+ *
+ * <p>It replays the run's journal up to three times: as it is, with tuples swapped for others that
+ * were there all along, and with today's tuples. If the last says the same and commits the same,
+ * nothing has happened. Otherwise the run is retried from the match, unless a reply has come since.
+ *
+ * <p>Invariant: a reply never ends up in a commit that differs from the one which its run was
+ * heading for, except by a swap or by an operator's decision.
+ */
+public final class Review {
+  private final Program program;
+  private final History history;
+  private final ReviewRequest request;
+  private final long firstFalse;
+
+  private final Rereading compared;
+  private final Replay original;
+  private final Timeline timeline;
+
+  private final Rereading swapping;
+  private @Nullable Replay swapped;
+  private final Rereading refreshing;
+  private @Nullable Replay refreshed;
+  private Replay running;
+
+  /** The highest position that the review has seen. */
+  private Position present = Position.getDefaultInstance();
+
+  /**
+   * @param stored the run's history up to its unsent progress, from a checkpoint that precedes all
+   *     false claims
+   * @throws Execution.DamagedCheckpoint if the checkpoint cannot be restored
+   */
+  public Review(Program program, History stored, ReviewRequest request) {
+    this.program = program;
+    this.request = request;
+    history = withUnsent(stored, request.getUnsent());
+    firstFalse = firstEventOf(request);
+    compared = new Rereading(Rereading.Mode.COMPARE, request.getFalseClaimsList());
+    swapping = new Rereading(Rereading.Mode.SWAP, request.getFalseClaimsList());
+    refreshing = new Rereading(Rereading.Mode.REFRESH, request.getFalseClaimsList());
+    original = new Replay(Execution.resume(program, history), compared);
+    timeline = new Timeline(original.interpreter());
+    original.observer = (branch, event) -> timeline.note(original.position(), branch, event);
+    running = original;
+  }
+
+  /**
+   * @param firstEventBehind see {@link Execution#firstEventBehind}
+   * @param unsent see {@link Execution#unsent}
+   */
+  public static ReviewRequest requestFor(
+      List<Claim> stale,
+      ToLongFunction<List<Claim>> firstEventBehind,
+      Progress unsent,
+      boolean hasEnded) {
+    var request = ReviewRequest.newBuilder().setUnsent(unsent).setHasEnded(hasEnded);
+    for (var claim : stale) {
+      long event = firstEventBehind.applyAsLong(List.of(claim));
+      request.addFalseClaimsBuilder().setPattern(claim.getPattern()).setEvent(event);
+    }
+    return request.build();
+  }
+
+  /** The earliest event that rests on one of the request's claims. */
+  public static long firstEventOf(ReviewRequest request) {
+    var claims = request.getFalseClaimsList().stream();
+    return claims.mapToLong(ReviewRequest.FalseClaim::getEvent).min().orElse(0);
+  }
+
+  /** Supplies the page that {@link Pause.Reading} asked for. */
+  public void found(Found found) {
+    present = SerialOrder.later(present, found.getApplied());
+    running.interpreter().channels().pageCache().found(found);
+  }
+
+  /** Returns {@link Pause.Reading} or {@link Pause.Preempted} until it is {@link Pause.Ruled}. */
+  public Pause run(long wallMillis, BooleanSupplier shouldYield) {
+    while (true) {
+      var pause = running.run(wallMillis, shouldYield);
+      if (pause != null) {
+        return pause;
+      }
+      var ruling = ruleOrBeginAnotherReplay();
+      if (ruling != null) {
+        return new Pause.Ruled(ruling.build());
+      }
+    }
+  }
+
+  private Ruling.@Nullable Builder ruleOrBeginAnotherReplay() {
+    if (!original.hasFollowedTheJournal()) {
+      return Ruling.newBuilder().setReload(true);
+    }
+    if (compared.changes.isEmpty() && !compared.suspectTimeouts.isEmpty()) {
+      var last = compared.suspectTimeouts.lastEntry();
+      compared.changes.put(last.getKey(), last.getValue());
+    }
+    for (var change : compared.changes.tailMap(drained(), true).entrySet()) {
+      if (change.getValue().hasTimedOut()) {
+        return retry(change.getKey()); // The wait missed a commit, and nobody knows of its timeout.
+      }
+    }
+    if (refreshed != null) {
+      return judge(refreshed);
+    } else if (compared.maySwap && swapped == null) {
+      swapped = begin(history, swapping);
+      return null;
+    } else if (hasSwapped() && swapping.changes.isEmpty()) {
+      return adopt(base());
+    }
+    var unanswered = firstUnanswered();
+    if (unanswered != null && mustBeRetried(unanswered)) {
+      return retry(unanswered);
+    }
+    refreshed = begin(withEvents(base().events()), refreshing);
+    return null;
+  }
+
+  private boolean mustBeRetried(long match) {
+    boolean isAllThereIs = match == firstChange() && timeline.messagesAfter(match).isEmpty();
+    return timeline.restartsTimersAfter(match, hasEnded())
+        || (isAllThereIs && hasEnded() && !timeline.hasSeenTheTimeAfter(match));
+  }
+
+  private Ruling.Builder judge(Replay replay) {
+    var timeouts = compared.changes.headMap(replay.position(), false).values().stream();
+    boolean isTrue = timeouts.noneMatch(it -> it.hasTimedOut() || it.was().getOverlooks());
+    var abort = replay.abort();
+    boolean saysTheSame = isTrue && replay.saysTheSameAs(base());
+    var unanswered = firstUnanswered();
+    if (isTrue
+        && abort != null
+        && (unanswered == null || unanswered != firstChange() || hasEnded())) {
+      var ruling = Ruling.Abort.newBuilder().setEnding(abort).addAllClaims(replay.claims());
+      return Ruling.newBuilder().setAbort(ruling.setProgress(progressOf(replay)));
+    } else if (saysTheSame && !hasEnded()) {
+      return Ruling.newBuilder().setGoOn(claims(replay.claims()));
+    } else if (saysTheSame && replay.endsTheSameAs(base())) {
+      return adopt(replay);
+    } else if (unanswered != null) {
+      // A debit after an approval is simply made again. Older matches are judged after that.
+      return retry(unanswered);
+    } else if (!replay.blockedOn().isEmpty()) {
+      return Ruling.newBuilder().setBlocked(claims(replay.blockedOn()));
+    }
+    return pauseUnlessDecided(replay, saysTheSame);
+  }
+
+  private Ruling.Builder pauseUnlessDecided(Replay replay, boolean saysTheSame) {
+    var calls = original.interpreter().calls();
+    var secret = history.getStart().getSecret();
+    var waiver = Keys.lasting(secret, "retry waiver", history.getConversation().getRetryWaivers());
+    var acceptance = saysTheSame ? keyOfAnAcceptance() : ByteString.EMPTY;
+    long match = firstChange();
+    if (saysTheSame && calls.isWaived(acceptance)) {
+      return adopt(replay);
+    } else if (calls.isWaived(waiver)) {
+      var ruling = retry(match);
+      ruling.getRetryBuilder().getTermsBuilder().setWaived(true);
+      return ruling;
+    }
+    var progress = progressOf(original);
+    progress.addOwed(waiver).addAllOwed(timeline.repliesToMessagesAfter(match));
+    for (var memo : saysTheSame ? List.of(waiver, acceptance) : List.of(waiver)) {
+      if (calls.answerTo(memo) == null) {
+        progress.addIntentsBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
+      }
+    }
+    var paused = Conflicts.overAChange(compared.changes.values(), saysTheSame);
+    var pause = Ruling.Pause.newBuilder().setProgress(progress);
+    return Ruling.newBuilder().setPause(pause.setPaused(paused.setAcceptance(acceptance)));
+  }
+
+  /** An operator accepts the very values that the pause has shown, and no later ones. */
+  private ByteString keyOfAnAcceptance() {
+    long values = 0;
+    for (var change : refreshing.changes.entrySet()) {
+      var now = change.getValue().now();
+      values = Keys.mix(values + change.getKey(), now == null ? 0 : Inputs.hashOfResult(now));
+    }
+    return Keys.lasting(
+        Keys.derive(history.getStart().getSecret(), values, "acceptance", ByteString.EMPTY));
+  }
+
+  private Ruling.Builder retry(long match) {
+    var terms = RetryTerms.newBuilder().setPosition(present);
+    terms.addAllDataChannels(timeline.dataChannelsFrom(match));
+    terms.addAllMessages(timeline.messagesAfter(match));
+    return Ruling.newBuilder().setRetry(Ruling.Retry.newBuilder().setEvent(match).setTerms(terms));
+  }
+
+  private Ruling.Builder adopt(Replay replay) {
+    return Ruling.newBuilder().setAdopt(progressOf(replay));
+  }
+
+  /** One append with this puts the replay's events in the place of the run's. */
+  private Progress.Builder progressOf(Replay replay) {
+    long checkpointAt = history.getCheckpoint().getAt();
+    var events = replay.events();
+    long end = checkpointAt + events.size();
+    long changed = Math.min(replay.firstChange(), base().firstChange());
+    long from = Math.min(end, Math.min(drained(), replay == original ? end : changed));
+    var progress = request.getUnsent().toBuilder().setObserved(true);
+    progress.setSegment(
+        JournalTail.segmentOf(from, events.subList((int) (from - checkpointAt), events.size())));
+    progress.getConversationBuilder().setEvents(end);
+    return progress;
+  }
+
+  /** The first false match that no reply has followed, or null. */
+  private @Nullable Long firstUnanswered() {
+    long repliedUntil = timeline.repliedUntil();
+    if (compared.changes.isEmpty()) {
+      return firstFalse >= repliedUntil ? firstFalse : null;
+    }
+    return compared.changes.ceilingKey(repliedUntil);
+  }
+
+  private long firstChange() {
+    return compared.changes.isEmpty() ? firstFalse : compared.changes.firstKey();
+  }
+
+  private boolean hasEnded() {
+    return request.getHasEnded() || original.hasEnded();
+  }
+
+  private boolean hasSwapped() {
+    return swapped != null && swapped.saysTheSameAs(original);
+  }
+
+  /** The run that today's tuples are compared with. */
+  private Replay base() {
+    return hasSwapped() ? Objects.requireNonNull(swapped) : original;
+  }
+
+  private long drained() {
+    return request.getUnsent().getSegment().getFrom();
+  }
+
+  private Replay begin(History of, Rereading reader) {
+    running = new Replay(Execution.resume(program, of), reader);
+    return running;
+  }
+
+  private History withEvents(List<Event> events) {
+    var segment = JournalTail.segmentOf(history.getCheckpoint().getAt(), events);
+    return history.toBuilder().clearSegments().addSegments(segment).build();
+  }
+
+  private static Ruling.Claims.Builder claims(List<Claim> claims) {
+    return Ruling.Claims.newBuilder().addAllClaims(claims);
+  }
+
+  private static History withUnsent(History stored, Progress unsent) {
+    var history = stored.toBuilder().setConversation(unsent.getConversation());
+    var segment = unsent.getSegment();
+    for (var each : history.getSegmentsBuilderList()) {
+      each.setCount(Math.clamp(segment.getFrom() - each.getFrom(), 0, each.getCount()));
+    }
+    history.addSegments(segment).setUntil(segment.getFrom() + segment.getCount());
+    return history.addAllUnsentMemos(unsent.getIntentsList()).build();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MessageRange;
+import dev.fermata.core.schema.journal.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What has happened in a run since its matches, as a {@link Replay} of its journal shows. */
+final class Timeline {
+  private record Delivery(String mailbox, int number) {}
+
+  private final Interpreter interpreter;
+  private final NavigableMap<Long, Delivery> deliveries = new TreeMap<>();
+  private final NavigableMap<Long, ByteString> repliesToMessages = new TreeMap<>();
+
+  /** For each match on the space, its channel and what the run had said by then. */
+  private final NavigableMap<Long, Map.Entry<String, Long>> reads = new TreeMap<>();
+
+  private long said;
+  private long lastSaying;
+  private long lastPostOrTuple;
+  private long lastTimer;
+  private long lastLoneTimer;
+  private long lastClockReading;
+
+  Timeline(Interpreter interpreter) {
+    this.interpreter = interpreter;
+  }
+
+  /** Sees each event before it is recorded. */
+  void note(long event, Branch branch, Event next) {
+    if (interpreter.outputs().hash() != said) {
+      said = interpreter.outputs().hash();
+      lastSaying = event;
+    }
+    switch (next.getVerb()) {
+      case RECEIVE -> {
+        var mailbox = next.getSubject();
+        deliveries.put(event, new Delivery(mailbox, interpreter.mailroom().deliveredTo(mailbox)));
+      }
+      case CALL -> noteAnswer(event, branch.awaitedCall());
+      case MATCH -> noteMatch(event, branch, next);
+      case SLEEP, EXPIRE -> {
+        lastTimer = event;
+        lastLoneTimer = anyAwaitsAReply() ? lastLoneTimer : event;
+      }
+      case PEEK -> notePeek(branch, next);
+      case NOW -> lastClockReading = event;
+      default -> {}
+    }
+  }
+
+  /** A reply that the program has had follows each match before this event. */
+  long repliedUntil() {
+    var mailroom = interpreter.mailroom();
+    for (var delivery : deliveries.descendingMap().entrySet()) {
+      var message = delivery.getValue();
+      if (message.number() < mailroom.takenFrom(message.mailbox())
+          && !interpreter.conversation().isDropped(message.mailbox(), message.number())) {
+        return Math.max(lastPostOrTuple, delivery.getKey());
+      }
+    }
+    return lastPostOrTuple;
+  }
+
+  /**
+   * Whether a timer that has run since this match must run again, so that it is not early. That is
+   * decided at the end, or at once if the workflow has only slept.
+   */
+  boolean restartsTimersAfter(long match, boolean hasEnded) {
+    boolean sleeps =
+        !anyAwaitsAReply()
+            && interpreter.tree().branches().stream()
+                .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping);
+    return messagesAfter(match).isEmpty()
+        && ((hasEnded ? lastTimer : lastLoneTimer) > match || (sleeps && !hasEnded));
+  }
+
+  /** Whether a retry would lose a time that the program has seen since this match. */
+  boolean hasSeenTheTimeAfter(long match) {
+    return Math.max(lastTimer, lastClockReading) > match;
+  }
+
+  /** The messages that the run has got to since this match, and those that it has yet to get. */
+  List<MessageRange> messagesAfter(long match) {
+    var first = new HashMap<String, Integer>();
+    deliveries
+        .tailMap(match, false)
+        .values()
+        .forEach(it -> first.putIfAbsent(it.mailbox(), it.number()));
+    var ranges = new ArrayList<MessageRange>();
+    for (var mailbox : interpreter.calls().mailboxes()) {
+      int until = interpreter.mailroom().deliveredTo(mailbox);
+      int from = first.getOrDefault(mailbox, until);
+      while (interpreter.calls().message(mailbox, until) != null) {
+        until++;
+      }
+      while (from < until && interpreter.conversation().isDropped(mailbox, from)) {
+        from++;
+      }
+      if (from < until) {
+        ranges.add(
+            MessageRange.newBuilder().setMailbox(mailbox).setFrom(from).setUntil(until).build());
+      }
+    }
+    return ranges;
+  }
+
+  /** The keys of the deeds by which the run has answered messages since this match. */
+  List<ByteString> repliesToMessagesAfter(long match) {
+    return List.copyOf(repliesToMessages.tailMap(match, false).values());
+  }
+
+  /** The channels that the run has read from this match on, before it said anything more. */
+  Set<String> dataChannelsFrom(long match) {
+    var channels = new LinkedHashSet<String>();
+    var later = reads.tailMap(match, true).values();
+    Long saidAtMatch = null;
+    for (var read : later) {
+      saidAtMatch = saidAtMatch == null ? read.getValue() : saidAtMatch;
+      if (read.getValue().equals(saidAtMatch)) {
+        channels.add(read.getKey());
+      }
+    }
+    return channels;
+  }
+
+  private void noteAnswer(long event, Intent call) {
+    var answer = Objects.requireNonNull(interpreter.calls().answerTo(call.getCall()));
+    if (Conversation.isPosted(call, answer)) {
+      lastPostOrTuple = event;
+    } else if (call.getKind() == Intent.Kind.REPLY) {
+      repliesToMessages.put(event, call.getCall());
+    }
+  }
+
+  private void noteMatch(long event, Branch branch, Event next) {
+    if (!next.hasFinding() || !(branch.waitingFor instanceof Wait.Matching match)) {
+      return;
+    }
+    reads.put(event, Map.entry(match.subject(), said));
+    var finding = next.getFinding();
+    if (finding.hasReplyTo()) {
+      lastPostOrTuple = Math.max(lastPostOrTuple, finding.getReplyTo());
+    } else if (interpreter.conversation().mayHoldAReply(match, finding)) {
+      // An earlier release did not record when the tuple was put.
+      lastPostOrTuple = Math.max(lastPostOrTuple, lastSaying);
+    }
+  }
+
+  /** A peek does not record when its tuple was put, so only a poll counts as a wait for a reply. */
+  private void notePeek(Branch branch, Event next) {
+    if (!next.getPeeked().isEmpty()
+        && branch.waitingFor instanceof Wait.Peeking peek
+        && !peek.asked().pattern().channel().isStock()
+        && interpreter.conversation().followsATimer()) {
+      lastPostOrTuple = Math.max(lastPostOrTuple, lastSaying);
+    }
+  }
+
+  /** The answer to an open deed may yet be posted. */
+  private boolean anyAwaitsAReply() {
+    return interpreter.tree().branches().stream()
+        .anyMatch(
+            it ->
+                Conversation.listens(it.waitingFor)
+                    || (it.waitingFor instanceof Wait.Calling(var call, _)
+                        && Ledger.isDeed(call)
+                        && interpreter.calls().isRecorded(call.getCall())));
+  }
+}
