@@ -15,7 +15,7 @@ public final class BoxOffice {
 
   public record Ticket(String guest, Seat seat, Payment payment) {}
 
-  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
+  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
   static final Channels<Payment> PAYMENTS = Channels.named("payments", Payment.class);
   static final Channels<Ticket> TICKETS = Channels.named("tickets", Ticket.class);
 

@@ -1,6 +1,7 @@
 package dev.fermata.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Export;
@@ -8,6 +9,8 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.TracedReplay;
+import dev.fermata.testkit.Rehearsal.Harm;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,12 +18,25 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Asks of a workflow that has ended: would it be in conflict, had a rival changed one of its
- * matches just before the end? Each such change gets a {@link Rehearsal}.
+ * Asks of a workflow that has ended: would it be paused, or expire late, had a rival changed one of
+ * its matches just before the end? Each such change gets a {@link Rehearsal}.
  */
 final class ConflictCheck {
   /** A loop over a thousand tuples does nothing new after its first few. */
   private static final int MAX_CLAIMS_OF_A_NAME = 8;
+
+  private static final String PAUSED =
+      """
+      %s would be paused as conflict, if just before its end somebody %s.
+      %s
+      If nobody can do that, name the channel in changingEachMatch.""";
+
+  private static final String LATE =
+      """
+      %s would expire %s late, if just before its end somebody %s.
+      %s: No reply has come, so this wait would start again, since a timer is never early.
+      To keep its time, peek at that channel, or fix the deadline before the read. If a change \
+      there is meant to restart the wait, name the channel in changingEachMatch.""";
 
   /** What a rival commits, and the words for it. */
   private record Rival(List<Delta> deltas, String text) {}
@@ -33,7 +49,7 @@ final class ConflictCheck {
     this.steadyChannels = steadyChannels;
   }
 
-  /** Throws an {@link AssertionError} that names the change and the deeds that would be owed. */
+  /** Throws an {@link AssertionError} that names the change and what it would do. */
   void check(Export export, Program program) {
     var status = export.getStatus();
     if (!status.getEnding().hasPosition() || program.isReadOnly(status.getType())) {
@@ -50,19 +66,26 @@ final class ConflictCheck {
         continue;
       }
       for (var rival : rivals(claim, space)) {
-        var conflict =
-            Rehearsal.conflict(program, export.getHistory(), space, rival.deltas(), proposals);
-        if (conflict.isPresent()) {
-          throw new AssertionError(
-              """
-              %s would be paused as conflict, if just before its end somebody %s.
-              %s
-              If nobody can do that, name the channel in changingEachMatch."""
-                  .formatted(
-                      Namespace.localName(status.getWorkflow()), rival.text(), conflict.get()));
+        var harm = Rehearsal.harmOf(program, export, space, rival.deltas(), proposals);
+        var id = Namespace.localName(status.getWorkflow());
+        switch (harm.orElse(null)) {
+          case null -> {}
+          case Harm.Paused(var detail) ->
+              throw new AssertionError(PAUSED.formatted(id, rival.text(), detail));
+          case Harm.Late(var by, var where) -> {
+            if (!takesFrom(claim.getPattern().getChannel(), program, export)) {
+              throw new AssertionError(LATE.formatted(id, by, rival.text(), where));
+            }
+          }
         }
       }
     }
+  }
+
+  /** One that has lost what it took must begin again, and a peek is no cure for that. */
+  private static boolean takesFrom(ChannelId channel, Program program, Export export) {
+    return TracedReplay.of(program, export.getHistory(), 0).staged().stream()
+        .anyMatch(delta -> delta.getChannel().equals(channel) && delta.getChange() < 0);
   }
 
   private List<Rival> rivals(Claim claim, Tuples space) {

@@ -42,7 +42,7 @@ final class Proposals {
   }
 
   Tuples spaceBefore(Position position) {
-    return Tuples.after(commits.headMap(position).values().stream().flatMap(List::stream).toList());
+    return Tuples.NONE.with(commits.headMap(position));
   }
 
   /** The tuples that were ever put on the channels of a name. */

@@ -3,35 +3,52 @@ package dev.fermata.testkit;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Ruling;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Review;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewinds a copy of an ended workflow, and runs it against a changed space until it is clear
- * whether it is in conflict. It is the real interpreter, but no stub, tuple or timer of the test is
- * touched. A new question gets the answer that its operation had before, or a variant of that.
+ * Applies the rule of rewinds to a copy of an ended workflow, against a changed space, until it is
+ * clear whether that pauses it or makes it late. It uses the real review and interpreter, but
+ * touches no stub, tuple or timer of the test. A new question gets the answer that its operation
+ * had before, or a variant of that.
  */
 final class Rehearsal {
+  /** What a change would do to the workflow. */
+  sealed interface Harm {
+    record Paused(String detail) implements Harm {}
+
+    /** It would wait for a reply all over again, and then end as it has. */
+    record Late(Duration by, Location where) implements Harm {}
+  }
+
   /** Ends a run that would poll or sleep for ever. */
   private static final int MAX_WAITS = 10_000;
 
   private static final long LATER_MILLIS = 3_650L * 86_400_000;
 
   private final History history;
+  private final Ending ending;
   private final Proposals proposals;
   private final Tuples space;
 
@@ -41,11 +58,20 @@ final class Rehearsal {
   /** When each open timer or call times out. */
   private final Map<ByteString, Long> deadlines = new LinkedHashMap<>();
 
+  /** The calls of the copy that have no answer. */
+  private final Set<ByteString> openCalls = new HashSet<>();
+
+  /** The copy's timers that are as long as one which has fired in the test. */
+  private final Set<ByteString> repeatedTimers = new HashSet<>();
+
+  private Duration lateBy = Duration.ZERO;
+  private Location lateAt = Location.UNKNOWN;
   private boolean hasFurtherVariants;
   private long wallMillis;
 
-  private Rehearsal(History history, Proposals proposals, Tuples space, int variant) {
-    this.history = history;
+  private Rehearsal(Export export, Proposals proposals, Tuples space, int variant) {
+    history = export.getHistory();
+    ending = export.getStatus().getEnding();
     this.proposals = proposals;
     this.space = space;
     this.variant = variant;
@@ -70,10 +96,11 @@ final class Rehearsal {
     }
   }
 
-  /** The detail of the conflict that these changes to the space lead to, if they do. */
-  static Optional<String> conflict(
-      Program program, History history, Tuples before, List<Delta> changes, Proposals proposals) {
-    var space = before.with(changes);
+  /** What these changes to the space would do, if they came just before the workflow's end. */
+  static Optional<Harm> harmOf(
+      Program program, Export export, Tuples before, List<Delta> changes, Proposals proposals) {
+    var history = export.getHistory();
+    var space = before.with(changes, export.getStatus().getEnding().getPosition());
     var ended = replayed(program, history, before);
     var stale = ended.claims().stream().filter(claim -> !space.keeps(claim)).toList();
     if (stale.isEmpty()) {
@@ -81,18 +108,23 @@ final class Rehearsal {
     }
     var ruling = review(program, history, ended, stale, space);
     if (ruling.hasPause()) {
-      return Optional.of(ruling.getPause().getPaused().getDetail());
+      return Optional.of(new Harm.Paused(ruling.getPause().getPaused().getDetail()));
     }
     var retry = ruling.getRetry();
+    Optional<Harm> late = Optional.empty();
     for (int variant = 0; ruling.hasRetry(); variant++) {
-      var rehearsal = new Rehearsal(history, proposals, space, variant);
-      var conflict =
+      var rehearsal = new Rehearsal(export, proposals, space, variant);
+      var harm =
           rehearsal.run(Objects.requireNonNull(ended.rewind(retry.getEvent(), retry.getTerms())));
-      if (conflict.isPresent() || !rehearsal.hasFurtherVariants) {
-        return conflict;
+      if (harm.orElse(null) instanceof Harm.Paused) {
+        return harm;
+      }
+      late = late.isPresent() ? late : harm;
+      if (!rehearsal.hasFurtherVariants) {
+        break;
       }
     }
-    return Optional.empty();
+    return late;
   }
 
   private static Ruling review(
@@ -112,7 +144,7 @@ final class Rehearsal {
     }
   }
 
-  private Optional<String> run(Execution execution) {
+  private Optional<Harm> run(Execution execution) {
     for (int waits = 0; waits < MAX_WAITS; ) {
       switch (execution.run(wallMillis)) {
         case Pause.Reading reading -> execution.found(space.find(reading.find()));
@@ -120,28 +152,44 @@ final class Rehearsal {
         case Pause.Rewinding(long event) -> {
           return Optional.ofNullable(execution.rewind(event, null)).flatMap(this::run);
         }
-        case Pause.Returned _ -> {
-          return Optional.empty();
+        case Pause.Returned returned -> {
+          return harmOfEnding(returned.ending());
         }
-        case Pause.Aborted(var ending) -> {
-          boolean isConflict = ending.getPause() && ending.getReason().equals("conflict");
-          return isConflict ? Optional.of(ending.getDetail()) : Optional.empty();
+        case Pause.Aborted(var aborted) -> {
+          return harmOfEnding(aborted);
         }
         case Pause pause -> {
           waits++;
+          execution.checked(space.position());
           var progress = execution.drain();
           progress.getCancelsList().forEach(deadlines::remove);
+          progress.getCancelsList().forEach(openCalls::remove);
           boolean answered = false;
           for (var intent : progress.getIntentsList()) {
             answered |= send(intent, execution);
           }
-          if (pause instanceof Pause.Waiting && !answered && !timeOutNext(execution)) {
+          boolean awaitsAReply = progress.getConversation().getListens() || !openCalls.isEmpty();
+          if (pause instanceof Pause.Waiting
+              && !answered
+              && !timeOutNext(execution, awaitsAReply)) {
             return Optional.empty();
           }
         }
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<Harm> harmOfEnding(Ending ofTheCopy) {
+    if (ofTheCopy.getPause() && ofTheCopy.getReason().equals(Conflicts.REASON)) {
+      return Optional.of(new Harm.Paused(ofTheCopy.getDetail()));
+    }
+    boolean endsAlike =
+        ofTheCopy.getCommitted() == ending.getCommitted()
+            && ofTheCopy.getReason().equals(ending.getReason());
+    return endsAlike && lateBy.isPositive()
+        ? Optional.of(new Harm.Late(lateBy, lateAt))
+        : Optional.empty();
   }
 
   /** Answers a call if its operation has answered before, and says whether it has. */
@@ -159,10 +207,29 @@ final class Rehearsal {
         answer.setBody(variants.get(variant - 1));
       }
       execution.answer(answer.build());
-    } else if (intent.getTimeoutMillis() > 0) {
+      return true;
+    }
+    if (intent.getTimeoutMillis() > 0) {
       deadlines.put(intent.getCall(), wallMillis + intent.getTimeoutMillis());
     }
-    return earlier.isPresent();
+    if (!intent.getService().isEmpty()) {
+      openCalls.add(intent.getCall());
+    } else if (intent.getKind() == Intent.Kind.TIMER && hasFiredInTheTest(intent)) {
+      repeatedTimers.add(intent.getCall());
+    }
+    return false;
+  }
+
+  /** A wait until a fixed time has another length in the copy, and is not late. */
+  private boolean hasFiredInTheTest(Intent timer) {
+    return history.getAnswersList().stream()
+        .filter(answer -> answer.getKind() == Answer.Kind.TIMED_OUT)
+        .map(answer -> proposals.call(answer.getCall()))
+        .anyMatch(
+            old ->
+                old != null
+                    && old.getKind() == Intent.Kind.TIMER
+                    && old.getTimeoutMillis() == timer.getTimeoutMillis());
   }
 
   private Optional<Answer> earlierAnswer(Intent intent) {
@@ -179,10 +246,16 @@ final class Rehearsal {
         && old.getOperation().equals(call.getOperation());
   }
 
-  private boolean timeOutNext(Execution execution) {
+  private boolean timeOutNext(Execution execution, boolean awaitsAReply) {
     var next = deadlines.keySet().stream().min(comparingLong(deadlines::get));
     if (next.isPresent()) {
-      wallMillis = Objects.requireNonNull(deadlines.remove(next.get()));
+      long due = Objects.requireNonNull(deadlines.remove(next.get()));
+      if (repeatedTimers.remove(next.get()) && awaitsAReply) {
+        lateBy = lateBy.plusMillis(due - wallMillis);
+        lateAt = execution.location();
+      }
+      wallMillis = due;
+      openCalls.remove(next.get());
       execution.answer(
           Answer.newBuilder().setCall(next.get()).setKind(Answer.Kind.TIMED_OUT).build());
     }

@@ -7,43 +7,74 @@ import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable state of the space, for a run that no cluster knows of. */
 final class Tuples {
-  private final Map<ChannelId, Map<ByteString, Long>> channels;
+  static final Tuples NONE = new Tuples(Map.of(), Position.getDefaultInstance());
 
-  private Tuples(Map<ChannelId, Map<ByteString, Long>> channels) {
+  private final Map<ChannelId, Map<ByteString, Row>> channels;
+  private final Position position;
+
+  private Tuples(Map<ChannelId, Map<ByteString, Row>> channels, Position position) {
     this.channels = channels;
+    this.position = position;
   }
 
-  static Tuples after(List<Delta> deltas) {
-    return new Tuples(Map.of()).with(deltas);
-  }
-
-  Tuples with(List<Delta> deltas) {
-    var changed = new HashMap<ChannelId, Map<ByteString, Long>>();
-    for (var delta : deltas) {
-      changed
-          .computeIfAbsent(delta.getChannel(), channel -> new LinkedHashMap<>(on(channel)))
-          .merge(delta.getTuple(), delta.getChange(), (a, b) -> a + b == 0 ? null : a + b);
-    }
+  /** Like a shard, it notes when each tuple was put, since that decides swaps and replies. */
+  Tuples with(SortedMap<Position, List<Delta>> commits) {
+    var changed = new HashMap<ChannelId, Map<ByteString, Row>>();
+    commits.forEach(
+        (at, deltas) -> {
+          for (var delta : deltas) {
+            changed
+                .computeIfAbsent(delta.getChannel(), channel -> new LinkedHashMap<>(on(channel)))
+                .compute(delta.getTuple(), (_, row) -> after(row, delta, at));
+          }
+        });
     channels.forEach(changed::putIfAbsent);
-    return new Tuples(changed);
+    return new Tuples(changed, commits.isEmpty() ? position : commits.lastKey());
+  }
+
+  Tuples with(List<Delta> deltas, Position at) {
+    var commit = new TreeMap<Position, List<Delta>>(SerialOrder::compare);
+    commit.put(at, deltas);
+    return with(commit);
+  }
+
+  private static @Nullable Row after(@Nullable Row before, Delta delta, Position at) {
+    var row =
+        before == null
+            ? Row.newBuilder().setTuple(delta.getTuple()).setFirstPut(at)
+            : before.toBuilder();
+    if (delta.getChange() > 0) {
+      row.setLastPut(at);
+    }
+    long count = row.getCount() + delta.getChange();
+    return count == 0 ? null : row.setCount(count).build();
+  }
+
+  /** That of the latest commit. */
+  Position position() {
+    return position;
   }
 
   /** Those that match, oldest first. */
   List<Row> rows(Pattern pattern) {
     var matches = Patterns.matcher(pattern);
-    return on(pattern.getChannel()).entrySet().stream()
-        .filter(tuple -> matches.test(tuple.getKey()))
-        .map(tuple -> Row.newBuilder().setTuple(tuple.getKey()).setCount(tuple.getValue()).build())
+    return on(pattern.getChannel()).values().stream()
+        .filter(row -> matches.test(row.getTuple()))
         .toList();
   }
 
@@ -52,7 +83,7 @@ final class Tuples {
   }
 
   Found find(Find find) {
-    var found = Found.newBuilder();
+    var found = Found.newBuilder().setApplied(position);
     return find.getCountOnly()
         ? found.setTotal(count(find.getPattern())).build()
         : found.addAllRows(rows(find.getPattern())).build();
@@ -63,7 +94,7 @@ final class Tuples {
     return count >= claim.getMin() && (!claim.hasMax() || count <= claim.getMax());
   }
 
-  private Map<ByteString, Long> on(ChannelId channel) {
+  private Map<ByteString, Row> on(ChannelId channel) {
     return channels.getOrDefault(channel, Map.of());
   }
 }

@@ -17,7 +17,7 @@ public final class Tickets {
 
   public record Paid(String ref) {}
 
-  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
+  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
   static final Channels<Ticket> TICKETS = Channels.named("tickets", Ticket.class);
   static final Operation<Wish, Paid> AUTHORIZE = Operation.of("bank", "authorize", Paid.class);
 

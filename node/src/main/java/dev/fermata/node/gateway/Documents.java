@@ -148,6 +148,9 @@ final class Documents {
       json.writeObjectFieldStart("paused");
       json.writeStringField("reason", status.getPaused().getReason());
       json.writeStringField("detail", status.getPaused().getDetail());
+      if (!status.getPaused().getAcceptance().isEmpty()) {
+        json.writeBooleanField("acceptable", true);
+      }
       json.writeEndObject();
     }
   }

@@ -1366,6 +1366,9 @@ components:
           properties:
             reason: { type: string }
             detail: { type: string }
+            acceptable:
+              description: Only if a resume with accept would let it commit with the changed values that the detail names.
+              type: boolean
         progress:
           description: What a running workflow has published last. It promises no commit.
           type: object

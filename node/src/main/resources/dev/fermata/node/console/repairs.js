@@ -20,7 +20,9 @@ export function repairs(id, refresh) {
       && act(ask('DELETE', path('workflows')), ({ state, reason }) => reason !== 'cancelled' && `Too late: ${id} had ${state} already.`),
     pause: () => act(change('PUT', path('admin/pauses')), ({ paused }) => !paused && `Too late: ${id} has ended or is committing.`),
     resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason }))),
-    waive: () => agreed(`Let ${id} go on without the deeds that it owes? They stay done, so settle them with their services.`)
+    accept: () => agreed(`Let ${id} commit with the changed values? The replies that it has had then count for those.`)
+      && act(change('DELETE', path('admin/pauses', { reason: 'conflict', accept: true }))),
+    waive: () => agreed(`Let ${id} go on as its pause describes for a waiver? Deeds that it has sent stay done, so settle them with their services.`)
       && act(change('DELETE', path('admin/pauses', { reason: 'conflict', waive: true }))),
     retry: ({ service, operation, key }) => agreed(`Send ${service}/${operation} again under its key? What followed its failure is run again.`)
       && act(change('POST', path('admin/retries', { call: key }))),

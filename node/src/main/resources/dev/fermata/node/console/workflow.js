@@ -54,6 +54,7 @@ function summary(workflow, repair) {
       workflow.state === 'running' && div('controls',
         button('plain', 'Migrate', repair.migrate),
         paused ? button('plain', 'Resume', () => repair.resume(paused)) : button('plain', 'Pause', repair.pause),
+        paused?.acceptable && button('danger', 'Accept', repair.accept),
         paused?.reason === 'conflict' && button('danger', 'Waive', repair.waive),
         button('danger', 'Cancel', repair.cancel))),
     labelLinks(workflow.labels, workflow.state),

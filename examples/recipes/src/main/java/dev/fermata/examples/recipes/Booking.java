@@ -17,7 +17,7 @@ public final class Booking {
 
   public record Hold(String id) {}
 
-  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
+  static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
   static final Operation<Charge, Hold> AUTHORIZE =
       Operation.of("bank", "authorize", Hold.class)
           .prepares("capture", "void")

@@ -16,7 +16,7 @@ public final class PriceLimit {
 
   public record Approval(boolean given) {}
 
-  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class);
+  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class).asStock();
   static final Channels<Price> PRICES = Channels.named("prices", Price.class);
   static final Operation<Order, Approval> APPROVE =
       Operation.of("approver", "approve", Approval.class).keyed();

@@ -71,7 +71,7 @@ public final class Requisition {
   public static final Mailbox<Decision, Total> DECIDE =
       Mailbox.of("decide", Decision.class, Total.class);
 
-  public static final Channels<Unit> SUPPLIES = Channels.named("supplies", Unit.class);
+  public static final Channels<Unit> SUPPLIES = Channels.named("supplies", Unit.class).asStock();
   public static final Channels<Order> ISSUED = Channels.named("issued", Order.class);
 
   public static final Operation<Mail, Unit> ASK = Operation.of("mail", "ask", Unit.class).keyed();

@@ -13,7 +13,7 @@ public final class Sales {
 
   public record Unit() {}
 
-  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class);
+  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class).asStock();
   static final Operation<Debit, Unit> DEBIT =
       Operation.of("ledger", "debit", Unit.class).prepares();
 

@@ -28,7 +28,7 @@ public final class Checkout {
 
   public record Done() {}
 
-  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class);
+  static final Channels<Unit> STOCK = Channels.named("stock", Unit.class).asStock();
   static final Channels<Order> ORDERS = Channels.named("orders", Order.class);
 
   static final Operation<Cart, Quote> QUOTE =

@@ -27,12 +27,12 @@ public final class Books {
       @Nullable String digest) {}
 
   // By item.
-  public static final Channels<Unit> STOCK = Channels.named("stock", Unit.class);
+  public static final Channels<Unit> STOCK = Channels.named("stock", Unit.class).asStock();
   public static final Channels<Reservation> RESERVATIONS =
       Channels.named("reservations", Reservation.class);
 
   // By buyer.
-  public static final Channels<Unit> ESCROW = Channels.named("escrow", Unit.class);
+  public static final Channels<Unit> ESCROW = Channels.named("escrow", Unit.class).asStock();
   public static final Channels<Order> ORDERS = Channels.named("orders", Order.class);
 
   private static final long MOST_UNITS = 1L << 53;
