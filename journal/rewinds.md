@@ -1,7 +1,7 @@
 # Rewinds without guesses
 
 **Decision.** A rewind no longer guesses which action of the new run is "the same" as one of the old. A call is known by its request, a timer by all that
-has reached its branch, and a run that would leave a deed unmade is paused as `conflict`. [The manual](../docs/writing-workflows.md#rewinds) has the five sentences.
+has reached its branch, and a run that would leave a deed unmade is paused as `conflict`. [The manual](../docs/rewinds.md) has the five sentences.
 
 ## The problem
 
