@@ -50,7 +50,8 @@ final class ConflictCheck {
   }
 
   /** Throws an {@link AssertionError} that names the change and what it would do. */
-  void check(Export export, Program program) {
+  void check(Export ended, Program program) {
+    var export = proposals.withConversation(ended);
     var status = export.getStatus();
     if (!status.getEnding().hasPosition() || program.isReadOnly(status.getType())) {
       return;

@@ -149,10 +149,9 @@ class MigratedCallsTest {
 
   @Test
   void aCancelledCallThatTheOldCodeWaitsForTooIsNoDifference() {
-    var boss = cluster.stub(APPROVE, Charge.class);
+    cluster.stub(APPROVE, Charge.class).answer(_ -> new Charge("", 0));
     var reviewer = cluster.stub(REVIEW, Charge.class);
     var run = start("races", 0, 0);
-    boss.next().answer(new Charge("", 0));
     cluster.skip(Duration.ofMinutes(1));
     replan(0, 1);
     var review = reviewer.next();

@@ -32,7 +32,7 @@ final class Orders {
   record Filed(@Http.Header("Location") String place) {}
 
   static final Channels<Plan> PLANS = Channels.named("plans", Plan.class);
-  static final Channels<Plan> GO = Channels.named("go", Plan.class);
+  static final Channels<Plan> GO = Channels.named("go", Plan.class).asStock();
   static final Operation<Charge, Charge> CHARGE = Operation.of("bank", "charge", Charge.class);
   static final Operation<Charge, Charge> APPROVE =
       Operation.<Charge, Charge>of("boss", "approve", Charge.class).keyed().onCancel("withdraw");
@@ -66,7 +66,9 @@ final class Orders {
       case "waits" ->
           flow.call(APPROVE.within(Duration.ofMinutes(isOld ? 1 : 60)), new Charge("", 0));
       case "discounts" -> {
-        var price = flow.read(PLANS.at("k")).number() == 0 ? "old" : text;
+        int plan = flow.read(PLANS.at("k")).number();
+        flow.label("plan", "" + plan); // So a new plan has it retried.
+        var price = plan == 0 ? "old" : text;
         flow.fork(branch -> branch.call(APPROVE, new Charge(price, 0)));
       }
       case "reads" -> {
@@ -88,7 +90,7 @@ final class Orders {
       case "checks", "checksKeyed" -> {
         var charge = new Charge("", flow.random(1_000_000_000));
         if (!isOld) {
-          flow.read(PLANS.at("later"));
+          flow.read(PLANS.asStock().at("later"));
         }
         flow.call(order.way().equals("checks") ? CHARGE : APPROVE, charge);
       }

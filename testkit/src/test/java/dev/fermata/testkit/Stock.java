@@ -20,7 +20,7 @@ final class Stock {
     }
   }
 
-  static final Channel<Unit> UNITS = Channels.named("stock", Unit.class).at("");
+  static final Channel<Unit> UNITS = Channels.named("stock", Unit.class).asStock().at("");
   static final Operation<Unit, Unit> REVIEW = Operation.of("boss", "review", Unit.class);
 
   private Stock() {}

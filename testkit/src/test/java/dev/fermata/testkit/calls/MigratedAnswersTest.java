@@ -88,9 +88,9 @@ class MigratedAnswersTest {
 
   private void rewindAfter(String operation, String answer) {
     versions.start(REWOUND.formatted(operation));
-    assertThat(versions.post(answer)).isEqualTo(new Outcome.Done<>(Receipt.RECORDED));
     versions.take("a");
     assertThat(versions.cluster.status("w").getRewinds()).isOne();
+    assertThat(versions.post(answer)).isEqualTo(new Outcome.Done<>(Receipt.RECORDED));
   }
 
   private String finish() {

@@ -45,7 +45,8 @@ class MigratedPeeksTest {
 
   @Test
   void codeWhoseRecordThePeekedTupleDoesNotFitIsRefused() {
-    versions.members = "record Row(String text[[|, long count]]) {}";
+    versions.members =
+        "record Row(String text) { Row { [[|if (text.equals(\"old\")) throw new IllegalArgumentException();]] } }";
     start("return hold(flow, \"\" + flow.peek(Channels.named(\"a\", Row.class).at(\"\")));");
 
     assertThat(versions.migrate(false)).contains("does not fit its record");

@@ -3,6 +3,7 @@ package dev.fermata.testkit.messages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Mailbox;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What else goes on while a rewound run catches up with a message that came after a timeout. */
+/** A plan changes after a message that came after a timeout. No other wait may get that message. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class CatchingUpTest {
@@ -33,14 +34,14 @@ class CatchingUpTest {
   void aNewDeedBeforeAnOldMessagePausesItUntilAWaiver() {
     var run =
         rewound("sleep 50, deed old; left 30, wait", "sleep 50, deed old; deed new; left 30, wait");
-    Outcomes.assertDoubtsAReply(run);
+    assertPausedOverThePlan(run);
     assertThat(requests()).containsExactly("old");
     run.waive();
     send(run, Rewound.LEFT, "next");
     skip(120);
 
     assertThat(requests()).containsExactly("old", "new");
-    assertThat(run.result(Text.class).text()).isEqualTo("late next");
+    assertThat(finish(run)).isEqualTo("next last");
   }
 
   @Test
@@ -48,15 +49,16 @@ class CatchingUpTest {
     var run =
         rewound(
             "left 30, wait; ask a, right 10", "left 30, wait; ask b, right 10, ask c, right 90");
-    Outcomes.assertDoubtsAReply(run);
+    assertPausedOverThePlan(run);
     run.waive();
     send(run, Rewound.LEFT, "next");
+    skip(1);
     assertThat(requests()).containsExactly("a", "b");
 
     send(run, Rewound.RIGHT, "to-b");
     skip(180);
 
-    assertThat(run.result(Text.class).text()).isEqualTo("late next to-b none");
+    assertThat(finish(run)).isEqualTo("next last to-b none");
   }
 
   @Test
@@ -67,32 +69,31 @@ class CatchingUpTest {
             "left 30, wait; ask b, right 10, ask c, right 40");
     assertThat(run.status().hasPaused()).as("before any wait has timed out").isTrue();
 
-    assertThat(run.paused().getDetail()).contains("left");
-    Outcomes.assertDoubtsAReply(run);
-    send(run, Rewound.RIGHT, "to-b-or-c");
+    assertPausedOverThePlan(run);
+    send(run, Rewound.RIGHT, "to-a-or-c");
     skip(180);
 
     run.resume();
-    Outcomes.assertDoubtsAReply(run);
-    assertThat(requests()).containsExactly("a", "c", "b");
+    assertPausedOverThePlan(run);
+    assertThat(requests()).containsExactly("a", "c");
 
     run.waive();
     send(run, Rewound.LEFT, "next");
-    skip(39);
+    send(run, Rewound.LEFT, "last");
+    send(run, Rewound.BELL, "again");
+    skip(49);
     assertThat(run.isRunning() && !run.status().hasPaused()).as("its last wait goes on").isTrue();
     skip(2);
     assertThat(run.isRunning()).isFalse();
-    assertThat(run.result(Text.class).text()).isEqualTo("late next to-b-or-c none");
+    assertThat(run.result(Text.class).text()).isEqualTo("next last none none");
+    assertThat(requests()).containsExactly("a", "c", "b");
   }
 
   @Test
-  void withTheSameQuestionsItCatchesUpInTheTimeOfItsTimers() {
+  void withTheSameQuestionsItCommitsAtOnce() {
     var plan = "left 30, wait; ask a, right 10, ask c, right ";
     var run = rewound(plan + 40, plan + "040");
 
-    skip(48);
-    assertThat(run.isRunning() && !run.status().hasPaused()).as("%s", run.status()).isTrue();
-    skip(2);
     assertThat(run.isRunning()).isFalse();
     assertThat(run.result(Text.class).text()).isEqualTo("none late none none");
   }
@@ -128,6 +129,17 @@ class CatchingUpTest {
     send(run, Rewound.BELL, "ring");
     skip(1);
     return run;
+  }
+
+  private static void assertPausedOverThePlan(Run run) {
+    assertThat(run.paused().getDetail()).contains("The match on plans", Conflicts.OVER_A_CHANGE);
+  }
+
+  /** A waiver has dropped the old messages, so the last wait and the bell need new ones. */
+  private static String finish(Run run) {
+    send(run, Rewound.LEFT, "last");
+    send(run, Rewound.BELL, "again");
+    return run.result(Text.class).text();
   }
 
   private static void send(Run run, Mailbox<Text, Text> mailbox, String id) {

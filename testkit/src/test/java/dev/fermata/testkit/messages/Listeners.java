@@ -13,7 +13,7 @@ import java.time.Duration;
 final class Listeners {
   record Text(String text) {}
 
-  record Habit(boolean polls, boolean reminds) {}
+  record Habit(boolean polls, boolean reminds, boolean readsAgain) {}
 
   static final Mailbox<Text, Text> NOTES = Mailbox.of("notes", Text.class, Text.class);
   static final Channel<Text> PRICES = Channels.named("prices", Text.class).at("");
@@ -37,7 +37,7 @@ final class Listeners {
       flow.reply(note, note.body());
     }
     reminder.join();
-    return price.text();
+    return (habit.readsAgain() ? flow.read(PRICES) : price).text();
   }
 
   private static Message<Text, Text> poll(Flow flow) {

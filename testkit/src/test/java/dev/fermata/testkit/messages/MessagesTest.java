@@ -17,7 +17,6 @@ import dev.fermata.testkit.messages.Desk.Text;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "with checkpoints and failovers: {0}")
@@ -95,22 +94,31 @@ class MessagesTest {
   }
 
   @Test
-  void aRewoundRunGetsTheSameMessagesAndGivesTheSameReplies() {
+  void aPauseKeepsTheMessagesAndRepliesForWhenTheOldTupleIsBack() {
     var run = start("collectsAtAPrice");
     note(run, "1", "a").reply();
     note(run, "2", "").refusal();
     changeThePrice();
+    var last = note(run, "3", "b.");
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
 
-    assertThat(note(run, "3", "b.").reply().text()).isEqualTo("ab.");
-    assertThat(run.result(String.class)).isEqualTo("new ab.");
+    cluster.put(PRICES, new Text("old"));
+    run.resume();
+    assertThat(last.reply().text()).isEqualTo("ab.");
+    assertThat(run.result(String.class)).isEqualTo("old ab.");
   }
 
   @Test
   void noReplyRestsOnAMatchThatIsAlreadyFalse() {
     var run = start("quotes");
     changeThePrice();
+    var first = note(run, "1", "");
 
-    assertThat(note(run, "1", "").reply().text()).isEqualTo("new");
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+    assertThat(first.isAnswered()).isFalse();
+    run.waive();
+    assertThat(note(run, "2", "").reply().text()).isEqualTo("new");
+    assertThat(ring(run)).isEqualTo("new");
   }
 
   @Test
@@ -122,11 +130,12 @@ class MessagesTest {
     run.send(BELL, "ring", new Text(""));
 
     assertThat(run.paused().getReason()).isEqualTo("conflict");
-    assertThat(run.paused().getDetail()).contains("reply to notes/1 {\"text\":\"old\"}");
+    assertThat(run.paused().getDetail())
+        .contains(Conflicts.OVER_A_CHANGE)
+        .doesNotContain("--accept");
     run.waive();
-    assertThat(run.paused().getDetail()).as("it followed the first reply").contains("bell/ring");
-    run.waive();
-    assertThat(run.result(String.class)).isEqualTo("new");
+    assertThat(note(run, "2", "").reply().text()).isEqualTo("new");
+    assertThat(ringAgain(run)).isEqualTo("new");
     assertThat(sent.reply().text()).isEqualTo("old");
   }
 
@@ -184,14 +193,15 @@ class MessagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"rewords, yes none", "insists, yes none", "complains, none yes"})
-  void aMessageThatMayBeForEitherWaitPausesTheWorkflow(String how, String ifWaived) {
+  @ValueSource(strings = {"rewords", "insists", "complains"})
+  void aMessageThatMayBeForEitherWaitPausesTheWorkflow(String how) {
     var run = rewoundAfterAYes(how);
 
-    assertThat(run.paused().getDetail()).contains("the message notes/1", Conflicts.OVER_A_REPLY);
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
     assertThat(mail.requests()).doesNotContain(new Text("you said none"));
     run.waive();
-    assertThat(run.result(String.class)).isEqualTo(ifWaived);
+    note(run, "2", "sure");
+    assertThat(ringAgain(run)).as("the old yes counts for neither wait").isEqualTo("sure none");
   }
 
   @Test
@@ -210,11 +220,11 @@ class MessagesTest {
     cluster.skip(ofMinutes(11));
     changeThePrice();
     cluster.skip(ofMinutes(11));
-    assertThat(run.labels().get("approver")).containsExactly("eve");
+    assertThat(run.labels().get("approver")).containsExactly("fay");
     note(run, "1", "yes");
 
     cluster.skip(ofMinutes(30));
-    assertThat(ring(run)).isEqualTo("none yes none");
+    assertThat(ring(run)).isEqualTo("none none yes");
     assertThat(run.status().getRewinds()).isOne();
   }
 
@@ -271,6 +281,11 @@ class MessagesTest {
 
   private String ring(Run run) {
     run.send(BELL, "ring", new Text(""));
+    return run.result(String.class);
+  }
+
+  private String ringAgain(Run run) {
+    run.send(BELL, "again", new Text(""));
     return run.result(String.class);
   }
 

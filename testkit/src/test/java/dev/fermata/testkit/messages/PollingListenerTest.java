@@ -2,30 +2,36 @@ package dev.fermata.testkit.messages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
+import dev.fermata.testkit.Run;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.messages.Listeners.Habit;
 import dev.fermata.testkit.messages.Listeners.Text;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A rewind that changes no call and no reply should need no operator. */
+/** Polls and reminders make no difference to what a changed price does after two messages. */
 class PollingListenerTest {
-  @Test
-  void oneThatOnlyPollsGoesOn() {
-    assertItGoesOn(new Habit(true, false));
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void oneThatDoesNotCommitTheOldPriceGoesOn(boolean polls, boolean reminds) {
+    assertItCommitsTheNewPrice(new Habit(polls, reminds, true), _ -> {});
   }
 
-  @Test
-  void oneThatOnlyRemindsGoesOn() {
-    assertItGoesOn(new Habit(false, true));
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void oneThatWouldCommitItIsPausedUntilTheNewOneIsAccepted(boolean polls, boolean reminds) {
+    assertItCommitsTheNewPrice(
+        new Habit(polls, reminds, false),
+        run -> {
+          assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+          run.accept();
+        });
   }
 
-  @Test
-  void oneThatDoesBothGoesOn() {
-    assertItGoesOn(new Habit(true, true));
-  }
-
-  private static void assertItGoesOn(Habit habit) {
+  private static void assertItCommitsTheNewPrice(Habit habit, Consumer<Run> operator) {
     var cluster = TestCluster.of(Listeners.class);
     var mail = cluster.stub(Listeners.REMIND, Text.class).answer(it -> it);
     cluster.put(Listeners.PRICES, new Text("old"));
@@ -36,6 +42,7 @@ class PollingListenerTest {
     cluster.put(Listeners.PRICES, new Text("new"));
     cluster.take(Listeners.PRICES, new Text("old"), 1);
     run.send(Listeners.NOTES, "2", new Text("b"));
+    operator.accept(run);
 
     assertThat(run.result(String.class)).isEqualTo("new");
     assertThat(mail.requests()).hasSize(habit.reminds() ? 1 : 0);

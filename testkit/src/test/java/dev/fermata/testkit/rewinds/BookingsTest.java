@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -98,6 +99,10 @@ class BookingsTest {
     cluster.skip(ofMillis(7_500));
     assertWaits(run);
     cluster.put(APPROVALS.at("new"), NEW);
+    if (way.equals("timeout")) {
+      Outcomes.assertDoubtsAReply(run); // The retry has changed its question.
+      run.waive();
+    }
 
     assertConflict(run, "old");
     assertThat(shop.requests()).containsExactly(OLD, NEW);
@@ -116,6 +121,8 @@ class BookingsTest {
   @Test
   void ifQuotesAreDeedsTheWinnersIsOwed() {
     var run = withoutTheFastSupplier("deed");
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+    run.waive();
     cluster.skip(ofSeconds(5));
     if (!run.status().hasPaused()) {
       shop.next().answer(new Ask("slow"));

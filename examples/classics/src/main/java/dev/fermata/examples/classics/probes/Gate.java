@@ -14,8 +14,9 @@ public final class Gate {
 
   public record Pass(String ref) {}
 
+  /** A question, since it approves nothing. The late answer to a deed would count as a reply. */
   public static final Operation<Knock, Pass> APPROVE =
-      Operation.of("approver", "approve", Pass.class).keyed();
+      Operation.of("approver", "approve", Pass.class).keyed().question();
 
   private Gate() {}
 
