@@ -168,7 +168,7 @@ final class Rehearsal {
           for (var intent : progress.getIntentsList()) {
             answered |= send(intent, execution);
           }
-          boolean awaitsAReply = progress.getConversation().getListens() || !openCalls.isEmpty();
+          boolean awaitsAReply = progress.getConversation().getWaits() != 0 || !openCalls.isEmpty();
           if (pause instanceof Pause.Waiting
               && !answered
               && !timeOutNext(execution, awaitsAReply)) {

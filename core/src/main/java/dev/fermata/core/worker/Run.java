@@ -429,18 +429,7 @@ final class Run {
           execution.checked(position);
           next.goOn(position, claims);
         };
-    check(
-        claims,
-        purpose,
-        ifTrue,
-        stale -> {
-          Consumer<List<Claim>> rewind = all -> rewind(execution, all, purpose, next);
-          if (conflictRetry.checkFailed()) {
-            getATurn(claims, stale, rewind);
-          } else {
-            rewind.accept(stale);
-          }
-        });
+    check(claims, purpose, ifTrue, stale -> rewind(execution, stale, purpose, next));
   }
 
   void check(
@@ -459,7 +448,11 @@ final class Run {
             case ClaimChecker.WereTrue() -> ifTrue.accept(Position.getDefaultInstance());
             case ClaimChecker.Stale(var stale) -> {
               mustRecheck = false;
-              ifStale.accept(stale);
+              if (conflictRetry.checkFailed()) {
+                getATurn(claims, stale, ifStale);
+              } else {
+                ifStale.accept(stale);
+              }
             }
             case ClaimChecker.TooCostly() -> giveUpUnlessStale(Endings.TOO_COSTLY);
           }

@@ -31,8 +31,8 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   @Nullable Branch next(Branch reader) throws PageWanted {
     var message = interpreter.mailroom().due();
     var input = message == null ? nextAnswer() : message;
-    boolean goesByPosition = blocks(reader) && goesByPositions();
-    if (interpreter.ledger().isInDebt() && message == null && !isATimerNext()) {
+    boolean goesByPosition = blocks(reader);
+    if ((interpreter.ledger().isInDebt() || isCatchingUp()) && message == null && !isATimerNext()) {
       input = null; // An old answer could cancel the branch that is to make an owed deed.
     }
     boolean isStamped = input != null && input.hasCameAt();
@@ -46,9 +46,8 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
   }
 
   /** Just after a retry the old inputs are older than the tuples that have replaced others. */
-  private boolean goesByPositions() {
-    return interpreter.hasRested
-        || !(interpreter.ledger().isInDebt() || interpreter.conversation().guard().isBehind());
+  private boolean isCatchingUp() {
+    return !interpreter.hasRested && interpreter.conversation().guard().isBehind();
   }
 
   /** Returns the branch whose tuples came first, unless that was after this input. */

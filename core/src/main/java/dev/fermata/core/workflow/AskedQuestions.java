@@ -127,6 +127,17 @@ final class AskedQuestions {
     }
   }
 
+  /**
+   * A migration that allows repeats also allows the replies to count after its cut of the journal.
+   */
+  void waiveTheCut(MigrationVerdict.Builder verdict) {
+    if (migration.getAllowRepeats()) {
+      var waiver = execution.interpreter().conversation().guard().keyOfAWaiver();
+      verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(waiver);
+      verdict.addFactsBuilder().setCall(waiver).setKind(Intent.Kind.MEMO).setWaived(true);
+    }
+  }
+
   /** Of the new program, once it has run as far as it can. */
   Optional<String> problem() {
     var leftOut = leftOut();
@@ -197,10 +208,11 @@ final class AskedQuestions {
     if (next.hasFinding() && branch.waitingFor instanceof Wait.Matching match) {
       var run = execution.interpreter();
       var finding = next.getFinding();
-      if (finding.hasReplyTo() || !run.conversation().mayHoldAReply(match, finding)) {
-        return finding.getReplyTo() > 0;
-      }
-      return run.outputs().hash() != 0;
+      // A finding is dated only against what was said after an earlier match.
+      boolean mayFollowASaying =
+          run.outputs().hash() != 0 && (!finding.hasReplyTo() || Inputs.listens(match));
+      return finding.getReplyTo() > 0
+          || (mayFollowASaying && run.conversation().mayHoldAReply(match, finding));
     }
     return next.getVerb() == Event.Verb.RECEIVE;
   }

@@ -203,7 +203,7 @@ public final class Conversation {
     if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {
       lastInput = journal.position();
     }
-    guard.answered(call);
+    guard.oldCalls.answered(call.getCall());
   }
 
   boolean isDropped(String mailbox, int number) {
@@ -235,7 +235,7 @@ public final class Conversation {
     return state.build();
   }
 
-  private void noteSaying() {
+  void noteSaying() {
     long covered = hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0;
     if (interpreter.outputs().hash() == state.getSaid() || state.getMatchedUntil() <= covered) {
       return;

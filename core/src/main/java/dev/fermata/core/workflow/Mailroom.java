@@ -103,11 +103,11 @@ final class Mailroom {
             .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
   }
 
-  /** Follows the event that records this. */
-  void deliver(Answer message) {
+  /** Follows the event that records this. No wait gets a message that a waiver has dropped. */
+  void deliver(Answer message, boolean isDropped) {
     var envelope = message.getEnvelope();
     delivered.put(envelope.getMailbox(), envelope.getNumber() + 1);
-    if (interpreter.conversation().isDropped(envelope.getMailbox(), envelope.getNumber())) {
+    if (isDropped) {
       return;
     }
     var channel = patternOf(envelope.getMailbox()).getChannel();

@@ -10,8 +10,6 @@ import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +26,7 @@ final class ReplyGuard {
   private final ConversationState.Builder state;
   private final Conversation.Inherited inherited;
   private final boolean isCut;
-  private final Set<Long> oldCalls;
+  final OldCalls oldCalls;
 
   /** The position of the first saying that the cut has removed, or null if it has removed none. */
   private @Nullable Position firstUnsaid;
@@ -49,9 +47,10 @@ final class ReplyGuard {
     this.state = state;
     this.inherited = inherited;
     isCut = journal.length() < state.getEvents();
-    oldCalls = new LinkedHashSet<>(state.getOldCallsList());
+    oldCalls = new OldCalls(interpreter, journal, state, isCut);
     if (isCut) {
       cutSayings();
+      state.setRestartsTimers(inherited.terms() != null);
       cutReplies =
           state.getRepliesList().stream()
               .filter(it -> it.getEvent() >= journal.length())
@@ -76,24 +75,10 @@ final class ReplyGuard {
     return false;
   }
 
-  /** Whether this run begins with a cut of events that the home had. */
-  boolean isCut() {
-    return isCut;
-  }
-
   /** Whether the run has yet to say something that an earlier one has said. */
   boolean isBehind() {
     var doubt = state.getDoubt();
     return doubt.getLasting() || doubt.getMarksCount() > 0;
-  }
-
-  boolean hasOldCalls() {
-    return !oldCalls.isEmpty();
-  }
-
-  /** Whether the call was made before the last cut, and the program still awaits its answer. */
-  boolean isOld(ByteString call) {
-    return hasOldCalls() && oldCalls.contains(Keys.number(call));
   }
 
   long saidAndRead() {
@@ -108,14 +93,24 @@ final class ReplyGuard {
     isLive = true;
     if (inherited.state() == null) {
       new OldRewinds(interpreter, journal).convert(state, inherited.mayHaveOlderRewinds());
+      if (state.hasDoubt()) {
+        oldCalls.note();
+      }
     }
     if (isCut) {
-      noteOldCalls();
+      oldCalls.note();
       noteCut(inherited.terms());
     } else if (inherited.terms() != null) {
       noteMessages(inherited.terms());
-    } else if (journal.wasAllStored() && !journal.hasGrown()) {
-      noteShown(); // A migration may have changed the hashes.
+    } else if (inherited.state() == null && journal.length() > 0 && !journal.hasGrown()) {
+      noteShown();
+    } else if (journal.wasAllStored()
+        && !journal.hasGrown()
+        && !isBehind()
+        && !interpreter.calls().hasUrgentChanges()) {
+      // An adopted replay or a migration may have changed the hashes.
+      interpreter.conversation().noteSaying();
+      noteShown();
     }
     var calls = interpreter.calls();
     if (calls.hasMemos() && calls.answerTo(keyOfAMigrationsDoubt()) != null) {
@@ -130,7 +125,7 @@ final class ReplyGuard {
   /** The outside now knows all that the run has said. */
   void noteShown() {
     state.setSaid(interpreter.outputs().hash()).setRead(interpreter.inputs().reads());
-    state.setListens(interpreter.conversation().anyListens());
+    state.setWaits(interpreter.conversation().anyListens() ? hashOfWaits() : 0);
   }
 
   /** Must follow each call, report and match, and precede each input. */
@@ -142,7 +137,8 @@ final class ReplyGuard {
     for (int i = doubt.getMarksCount() - 1; i >= 0; i--) {
       var mark = doubt.getMarks(i);
       long reached = mark.getIncludesReads() ? saidAndRead() : interpreter.outputs().hash();
-      if (mark.getState() == reached && (!mark.getListens() || anyAsksForAReply())) {
+      if (mark.getState() == reached
+          && (mark.getWaits() == 0 || mark.getWaits() == hashOfWaits())) {
         doubt.removeMarks(i);
       }
     }
@@ -165,7 +161,7 @@ final class ReplyGuard {
    */
   void admitPost(Branch branch, Intent deed) {
     if (isGuarding() && !repeatsAReply()) {
-      boolean isOld = isOld(deed.getCall()) || state.getDoubt().getLasting();
+      boolean isOld = oldCalls.wasOut(deed.getCall());
       refuseIf(isOld && isInDoubt(), false, branch, "the answer to " + Descriptions.subject(deed));
     }
   }
@@ -201,12 +197,6 @@ final class ReplyGuard {
     }
   }
 
-  void answered(Intent call) {
-    if (hasOldCalls() && oldCalls.remove(Keys.number(call.getCall()))) {
-      state.clearOldCalls().addAllOldCalls(oldCalls);
-    }
-  }
-
   /** Returns the key of a memo that stands for the doubt among what the workflow owes. */
   ByteString askForWaiver() {
     interpreter.calls().updateMemo(keyOfAWaiver(), ByteString.EMPTY);
@@ -218,7 +208,7 @@ final class ReplyGuard {
     return Keys.lasting(interpreter.start().getSecret(), "changed report", state.getReplyWaivers());
   }
 
-  private ByteString keyOfAWaiver() {
+  ByteString keyOfAWaiver() {
     return Keys.lasting(interpreter.start().getSecret(), "reply waiver", state.getReplyWaivers());
   }
 
@@ -252,13 +242,21 @@ final class ReplyGuard {
     }
   }
 
-  /** A poll stands in for a wait, as a timed wait becomes one when its time has run out. */
-  private boolean anyAsksForAReply() {
-    return interpreter.tree().branches().stream()
-        .anyMatch(
-            it ->
-                Conversation.listens(it.waitingFor)
-                    || (it.waitingFor instanceof Wait.Matching match && match.hasMailbox()));
+  /**
+   * A branch may pass a reply on to another, so the waits on private channels count too. Their
+   * numbers may shift in a retry, and are left out.
+   */
+  private long hashOfWaits() {
+    long sum = 0;
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.waitingFor instanceof Wait.Matching match
+          && (match.blocking() || match.hasExpired())) {
+        for (var want : match.wants()) {
+          sum += Keys.mix(1, want.shared() || Mailroom.isMailbox(want) ? want.digest() : 0);
+        }
+      }
+    }
+    return sum;
   }
 
   private void cutSayings() {
@@ -274,24 +272,6 @@ final class ReplyGuard {
     }
   }
 
-  /** Questions matter only if a timer may have beaten them. */
-  private void noteOldCalls() {
-    var calls = interpreter.calls();
-    Predicate<ByteString> isToCome = key -> !calls.isUsed(key) || calls.isAwaited(key);
-    boolean restartsTimers =
-        calls.facts().stream()
-            .anyMatch(it -> calls.hasFired(it.getCall()) && isToCome.test(it.getCall()));
-    oldCalls.clear();
-    for (var call : calls.facts()) {
-      boolean matters =
-          Ledger.isDeed(call) || (restartsTimers && call.getKind() != Intent.Kind.TIMER);
-      if (matters && isToCome.test(call.getCall())) {
-        oldCalls.add(Keys.number(call.getCall()));
-      }
-    }
-    state.clearOldCalls().addAllOldCalls(oldCalls);
-  }
-
   private void noteCut(@Nullable RetryTerms terms) {
     if (terms != null && terms.getWaived()) {
       noteMessages(terms);
@@ -299,10 +279,10 @@ final class ReplyGuard {
       return;
     }
     long said = interpreter.outputs().hash();
-    boolean unsays = said != state.getSaid();
+    boolean unsays = said != state.getSaid() && (terms == null || !terms.getAskedNobody());
     boolean hadDoubt = state.hasDoubt();
     boolean wasBehind = isInDoubt();
-    if (terms == null && (unsays || state.getListens())) {
+    if (terms == null && (unsays || state.getWaits() != 0)) {
       addMark(state.getSaid() + state.getRead(), true);
     } else if (unsays) {
       addMark(state.getSaid(), false);
@@ -349,7 +329,7 @@ final class ReplyGuard {
   private void addMark(long reached, boolean includesReads) {
     var doubt = state.getDoubtBuilder();
     var mark = Doubt.Mark.newBuilder().setState(reached).setIncludesReads(includesReads);
-    var built = mark.setListens(state.getListens()).build();
+    var built = mark.setWaits(state.getWaits()).build();
     if (doubt.getMarksCount() == Conversation.REMEMBERED) {
       doubt.clearMarks().setLasting(true);
     } else if (!doubt.getMarksList().contains(built)) {

@@ -132,7 +132,7 @@ public final class Review {
       return adopt(base());
     }
     var unanswered = firstUnanswered();
-    if (unanswered != null && mustBeRetried(unanswered)) {
+    if (unanswered != null && !compared.changes.isEmpty() && mustBeRetried(unanswered)) {
       return retry(unanswered);
     }
     refreshed = begin(withEvents(base().events()), refreshing);
@@ -156,6 +156,9 @@ public final class Review {
         && (unanswered == null || unanswered != firstChange() || hasEnded())) {
       var ruling = Ruling.Abort.newBuilder().setEnding(abort).addAllClaims(replay.claims());
       return Ruling.newBuilder().setAbort(ruling.setProgress(progressOf(replay)));
+    } else if (unanswered != null
+        && Math.min(replay.firstChange(), base().firstChange()) == Long.MAX_VALUE) {
+      return retry(unanswered); // The same events would only make the same claims.
     } else if (saysTheSame && !hasEnded()) {
       return Ruling.newBuilder().setGoOn(claims(replay.claims()));
     } else if (saysTheSame && replay.endsTheSameAs(base())) {
@@ -179,11 +182,15 @@ public final class Review {
       return adopt(replay);
     } else if (calls.isWaived(waiver)) {
       var ruling = retry(match);
-      ruling.getRetryBuilder().getTermsBuilder().setWaived(true);
+      ruling
+          .getRetryBuilder()
+          .getTermsBuilder()
+          .setWaived(true)
+          .addAllWaivedDeeds(timeline.repliesToMessagesAfter(match));
       return ruling;
     }
     var progress = progressOf(original);
-    progress.addOwed(waiver).addAllOwed(timeline.repliesToMessagesAfter(match));
+    progress.addOwed(waiver);
     for (var memo : saysTheSame ? List.of(waiver, acceptance) : List.of(waiver)) {
       if (calls.answerTo(memo) == null) {
         progress.addIntentsBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
@@ -207,7 +214,11 @@ public final class Review {
 
   private Ruling.Builder retry(long match) {
     var terms = RetryTerms.newBuilder().setPosition(present);
-    terms.addAllDataChannels(timeline.dataChannelsFrom(match));
+    var data = timeline.dataChannelsFrom(match);
+    compared.changes.values().stream()
+        .filter(it -> !it.hasTimedOut() && it.was().getPicksCount() > 0)
+        .forEach(it -> data.add(it.channel()));
+    terms.addAllDataChannels(data).setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
     terms.addAllMessages(timeline.messagesAfter(match));
     return Ruling.newBuilder().setRetry(Ruling.Retry.newBuilder().setEvent(match).setTerms(terms));
   }

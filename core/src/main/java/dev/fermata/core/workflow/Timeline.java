@@ -31,6 +31,7 @@ final class Timeline {
   private long lastTimer;
   private long lastLoneTimer;
   private long lastClockReading;
+  private long lastWaitForAReply = -1;
 
   Timeline(Interpreter interpreter) {
     this.interpreter = interpreter;
@@ -41,6 +42,11 @@ final class Timeline {
     if (interpreter.outputs().hash() != said) {
       said = interpreter.outputs().hash();
       lastSaying = event;
+    }
+    if (interpreter.conversation().anyListens()
+        || (branch.waitingFor instanceof Wait.Matching match
+            && (match.hasMailbox() || Conversation.listens(match)))) {
+      lastWaitForAReply = event;
     }
     switch (next.getVerb()) {
       case RECEIVE -> {
@@ -83,6 +89,10 @@ final class Timeline {
                 .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping);
     return messagesAfter(match).isEmpty()
         && ((hasEnded ? lastTimer : lastLoneTimer) > match || (sleeps && !hasEnded));
+  }
+
+  boolean hasListenedAfter(long match) {
+    return lastWaitForAReply > match;
   }
 
   /** Whether a retry would lose a time that the program has seen since this match. */

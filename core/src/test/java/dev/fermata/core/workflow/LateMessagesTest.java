@@ -14,7 +14,7 @@ class LateMessagesTest {
 
   /** The home logs the message while the second wait's append is on its way. Then it is rewound. */
   @Test
-  void aReplyThatNoRunWasGivenIsLateWhereverTheLogHasIt() {
+  void aReplyThatNoRunWasGivenIsInDoubtWhereverTheLogHasIt() {
     var first = atTheSecondWait();
     int logged = first.history().getAnswersCount();
     first.settle();
@@ -23,11 +23,11 @@ class LateMessagesTest {
         withoutJournalAndTimers(first.history().toBuilder().addAnswers(logged - 1, yes()));
 
     assertThat(new ExecutionHarness(PROGRAM, rewound, new FakeSpace()).result())
-        .isEqualTo("\"none yes\"");
+        .contains(Conflicts.OVER_A_REPLY);
   }
 
   @Test
-  void aJournalThatHasNoTranscriptGetsOneFromItsReplay() {
+  void aJournalOfAnEarlierReleaseGoesOnAndIsGuardedFromThenOn() {
     var first = atTheSecondWait();
     first.settle();
     var parked = withoutTranscript(first.history()).addAnswers(yes()).build();
@@ -37,7 +37,7 @@ class LateMessagesTest {
     var rewound = withoutJournalAndTimers(upgraded.history().toBuilder());
 
     assertThat(new ExecutionHarness(PROGRAM, rewound, new FakeSpace()).result())
-        .isEqualTo("\"none yes\"");
+        .contains(Conflicts.OVER_A_REPLY);
   }
 
   @Test
@@ -120,7 +120,7 @@ class LateMessagesTest {
 
   private static History.Builder withoutTranscript(History history) {
     var others = history.getAnswersList().stream().filter(it -> !Keys.isLasting(it.getCall()));
-    return history.toBuilder().clearAnswers().addAllAnswers(others.toList());
+    return history.toBuilder().clearConversation().clearAnswers().addAllAnswers(others.toList());
   }
 
   private static Answer yes() {
@@ -131,6 +131,9 @@ class LateMessagesTest {
 
   private static History withoutJournalAndTimers(History.Builder old) {
     var history = History.newBuilder().setStart(old.getStart());
+    if (old.hasConversation()) {
+      history.setConversation(old.getConversation());
+    }
     old.getAnswersList().stream()
         .filter(it -> it.getKind() == Answer.Kind.VALUE)
         .forEach(history::addAnswers);

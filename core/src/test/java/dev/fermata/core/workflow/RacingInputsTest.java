@@ -1,7 +1,6 @@
 package dev.fermata.core.workflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Answer;
@@ -100,9 +99,8 @@ class RacingInputsTest {
     assertThat(run.result()).isEqualTo("\"message\"");
   }
 
-  /** Bug 1406. Like a {@code KnownBug}, which this module cannot use, it fails once fixed. */
   @Test
-  void knownBugARewindKeepsATupleAheadOfAMessageThatWasOnItsWay() {
+  void aRewindKeepsNoTupleAheadOfAMessageThatWasOnItsWay() {
     space.with("a", 1, 1);
     start("racesBesideASleep");
     space.with("b", 1, 1).putAt = at(3);
@@ -111,10 +109,8 @@ class RacingInputsTest {
     space.with("a", 1, 0).with("a", 2, 1);
     assertThat(run.rewindIfStale()).isTrue();
     sendYes();
-    var winner = run.result();
 
-    assertThatThrownBy(() -> assertThat(winner).isEqualTo("\"message\""))
-        .hasMessageContaining("tuple");
+    assertThat(run.result()).isEqualTo("\"message\"");
   }
 
   private void start(String type) {

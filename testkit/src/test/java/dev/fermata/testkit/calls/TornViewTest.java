@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.sandbox.Guard;
@@ -16,6 +17,7 @@ import dev.fermata.core.sandbox.Usage;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
@@ -169,6 +171,8 @@ class TornViewTest {
     movePermit();
     cluster.pass(Duration.ofSeconds(10));
 
+    assertThat(cluster.status("w").getPaused().getDetail()).contains(Conflicts.OVER_A_REPLY);
+    intervene(Intervention.waive("w"));
     assertThat(cluster.status("w").getEnding().getResult().toStringUtf8()).contains("false true");
   }
 
@@ -181,6 +185,8 @@ class TornViewTest {
     transact("late", "{\"put\":" + putAt("late") + "}");
     cluster.pass(Duration.ofSeconds(30));
 
+    assertThat(cluster.status("w").getPaused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+    intervene(Intervention.accept("w"));
     assertThat(cluster.result("w")).isEqualTo("false false true");
   }
 
@@ -205,6 +211,11 @@ class TornViewTest {
   private void start(String type, String text) {
     var input = ByteString.copyFromUtf8("{\"text\":\"" + text + "\"}");
     cluster.<Status>done(then -> cluster.lane().clientService().start("w", type, input, "", then));
+  }
+
+  private void intervene(Intervention intervention) {
+    cluster.<Status>done(then -> cluster.lane().clientService().intervene(intervention, then));
+    cluster.pass(Duration.ofSeconds(10));
   }
 
   private void movePermit() {

@@ -14,6 +14,7 @@ final class Orders {
 
   static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("open");
   static final Channel<Order> WITHDRAWN = Channels.named("orders", Order.class).at("withdrawn");
+  static final Channel<Order> STOCK = Channels.named("stock", Order.class).asStock().at("");
   static final Operation<Order, Order> ASK = Operation.of("shop", "ask", Order.class).question();
   static final Operation<Order, Order> TELL = Operation.of("buyer", "tell", Order.class);
   static final Operation<Order, Order> SIGN = Operation.of("boss", "sign", Order.class).question();
@@ -26,7 +27,7 @@ final class Orders {
     var timeout = flow.count(OPEN) > 0 ? Duration.ofDays(1) : Duration.ofMinutes(5);
     var question = flow.fork(branch -> branch.call(ASK.within(timeout), summary));
     flow.call(SIGN, summary);
-    flow.take(WITHDRAWN); // It comes after the order, so the next call cannot rest on the count.
+    flow.take(STOCK); // It comes after the order, so the next call cannot rest on the count.
     flow.call(TELL, new Order(timeout.toString()));
     question.join();
   }

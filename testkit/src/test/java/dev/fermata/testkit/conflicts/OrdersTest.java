@@ -9,6 +9,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.conflicts.Orders.Order;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,7 @@ class OrdersTest {
         run,
         () -> {
           cluster.put(Orders.OPEN, new Order("a"));
-          cluster.put(Orders.WITHDRAWN, new Order("b"));
+          cluster.put(Orders.STOCK, new Order("b"));
         });
     assertThat(buyer.requests()).containsExactly(new Order("PT24H"));
     cluster.skip(ofMinutes(10));
@@ -48,7 +49,7 @@ class OrdersTest {
         run,
         () -> {
           cluster.put(Orders.OPEN, new Order("a"));
-          cluster.put(Orders.WITHDRAWN, new Order("b"));
+          cluster.put(Orders.STOCK, new Order("b"));
         });
 
     assertWaits(run);
@@ -116,7 +117,7 @@ class OrdersTest {
           cluster.put(Orders.OPEN, new Order("a"));
         });
 
-    run.committed();
+    Outcomes.assertChangedSinceAReply(run);
     assertThat(buyer.requests())
         .as("the winners that were announced")
         .containsExactly(new Order("shipped"));

@@ -9,7 +9,7 @@ final class Endings {
 
   record Child(String id, String text) {}
 
-  static final Channels<Text> TEXTS = Channels.named("texts", Text.class);
+  static final Channels<Text> TEXTS = Channels.named("texts", Text.class).asStock();
 
   private Endings() {}
 

@@ -13,7 +13,7 @@ final class Requisitions {
 
   record Step(int done) {}
 
-  static final Channels<Text> TEXTS = Channels.named("texts", Text.class);
+  static final Channels<Text> TEXTS = Channels.named("texts", Text.class).asStock();
   static final Operation<Text, Text> APPROVE =
       Operation.of("office", "approve", Text.class).keyed();
 

@@ -12,7 +12,7 @@ final class SilentRequisitions {
 
   record Text(String text) {}
 
-  static final Channels<Text> TEXTS = Channels.named("texts", Text.class);
+  static final Channels<Text> TEXTS = Channels.named("texts", Text.class).asStock();
   static final Operation<Text, Text> APPROVE =
       Operation.of("office", "approve", Text.class).keyed();
 

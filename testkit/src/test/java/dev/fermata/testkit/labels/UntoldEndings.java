@@ -11,6 +11,6 @@ final class UntoldEndings {
 
   @Workflow
   static Text end(Flow flow, Text how) {
-    return flow.read(Channels.named("texts", Text.class).at("signal"));
+    return flow.read(Channels.named("texts", Text.class).asStock().at("signal"));
   }
 }

@@ -15,7 +15,8 @@ final class Shopper {
   static final Channels<Unit> OWN_STOCK = Channels.named("stock", Unit.class);
   static final Channels<Unit> STOCK = OWN_STOCK.in("warehouse");
   static final Channels<Source> SOURCES = Channels.named("sources", Source.class);
-  static final Operation<Unit, Unit> APPROVE = Operation.of("boss", "approve", Unit.class);
+  static final Operation<Unit, Unit> APPROVE =
+      Operation.of("boss", "approve", Unit.class).question();
   static final Operation<Unit, Unit> SHIP = Operation.of("post", "ship", Unit.class);
 
   private Shopper() {}
@@ -74,7 +75,7 @@ final class Shopper {
   public static String followSource(Flow flow, Unit input) {
     var source = flow.read(SOURCES.at("")).namespace();
     flow.call(APPROVE, input);
-    flow.read(OWN_STOCK.in(source).at("i7"));
+    flow.read(OWN_STOCK.asStock().in(source).at("i7"));
     return source;
   }
 

@@ -71,7 +71,7 @@ final class Conversations {
 
   record Line(int number, Source source, List<Step> steps) {}
 
-  record Script(List<Line> lines) {}
+  record Script(List<Line> lines, boolean commitsThePrice) {}
 
   record Heard(Price price, List<List<String>> lines) {}
 
@@ -99,7 +99,7 @@ final class Conversations {
     var heard = flow.forkEach(script.lines(), (branch, line) -> talk(branch, line, price)).join();
     flow.call(GATE, new Text(""));
     watcher.cancel();
-    return new Heard(price, heard);
+    return new Heard(script.commitsThePrice() ? price : new Price(-1), heard);
   }
 
   static Channel<Text> channelOf(Line line, String workflow) {

@@ -34,7 +34,7 @@ class HarmlessRewindsTest {
   }
 
   @Test
-  void aPrepareThatIsMadeAnewMayBeSlower() {
+  void aPrepareThatWasReleasedIsNotMadeAnew() {
     var van = cluster.stub(Workshop.BOOK, Text.class);
     var run = start("booksInVain");
     van.next().answer(OLD);
@@ -42,12 +42,10 @@ class HarmlessRewindsTest {
     cluster.skip(ofSeconds(3));
     replace("price");
     desk.next().answer(OLD);
-    var again = van.next();
-    cluster.skip(ofSeconds(4));
-    again.answer(OLD);
-    cluster.skip(ofSeconds(4));
 
     assertThat(run.result(String.class)).isEqualTo("old");
+    assertThat(run.status().getRewinds()).isOne();
+    assertThat(van.requests()).hasSize(1);
   }
 
   @Test
@@ -61,13 +59,13 @@ class HarmlessRewindsTest {
   }
 
   @Test
-  void aNewTupleIsNeverSeenAtAnEarlierTime() {
+  void aReadBindsOnlyWhatIsUsedAsOfTheClockReadingsThatTheRunHad() {
     var run = start("honoursAnOffer");
     cluster.skip(ofSeconds(7_200));
     replace("price");
     run.send(Workshop.BUYER, "1", OLD);
 
-    assertThat(run.abortReason()).isEqualTo("expired");
+    assertThat(run.result(String.class)).isEqualTo("old");
   }
 
   private Run start(String type) {

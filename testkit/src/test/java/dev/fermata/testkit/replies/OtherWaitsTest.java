@@ -23,15 +23,13 @@ class OtherWaitsTest {
   private Run run;
 
   @Test
-  void anEarlierLookMayTakeWhatAnOpenWaitWasFor() {
+  void aHarmlessChangeLeavesAMessageToTheWaitThatIsOpen() {
     mail.answer(it -> it);
     start("ask a, sleep 5, try early, thank them, hear late");
     changeTo(steps.text() + ", no op");
     run.send(Interviews.BUYER, "1", YES);
-    cluster.skip(ofMinutes(10));
-    run.send(Interviews.BUYER, "2", YES);
 
-    assertThat(run.result(String.class)).isEqualTo("early: yes, late: yes");
+    assertThat(run.result(String.class)).isEqualTo("late: yes");
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Races.Text;
+import dev.fermata.testkit.rewinds.Outcomes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +82,8 @@ class PausedRacesTest {
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     cluster.put(Races.BIDS.at("bob"), new Text("bob"));
     cluster.put(Races.BIDS.at("ann"), new Text("ann"));
+    run.waive();
+    Outcomes.assertDoubtsAReply(run); // The bids may be for the old quote.
     run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("bob");

@@ -60,6 +60,7 @@ class QuestionOrderTest {
   void aReplyThatComesAfterTheRewindGoesToNoOtherQuestion(String before, String after) {
     start(before);
     changeTo(after);
+    assertThat(run.status().getRewinds()).isPositive();
     reply();
 
     assertOnlyAWaiverGives("insure: yes");
@@ -71,7 +72,17 @@ class QuestionOrderTest {
     reply();
     changeTo("ask insure, hear insure");
 
-    assertOnlyAWaiverGives("insure: yes");
+    Outcomes.assertChangedSinceAReply(run);
+    cluster.failOver();
+    run.resume();
+    Outcomes.assertChangedSinceAReply(run);
+    run.waive();
+    if (way == Way.MESSAGE || way == Way.RELAY) {
+      cluster.skip(ofMinutes(10));
+      Outcomes.assertWaits(run); // The waiver has dropped the old yes.
+      run.send(Interviews.BUYER, "2", new Text("yes"));
+    }
+    assertThat(run.result(String.class)).isEqualTo("insure: yes");
   }
 
   @ParameterizedTest
@@ -81,7 +92,6 @@ class QuestionOrderTest {
           """
           ask a, label b, signal c, fork d, hear it | ask a, label b, signal c, fork d, hear it, no op
           ask a, sleep 5, ask b, hear it            | ask a, sleep 5, ask c, hear it
-          ask a, hear it                            | ask a, hear it, ask b
           hear it                                   | ask a, hear it
           """)
   void whatTheOutsideHasNotSeenMayChange(String before, String after) {
@@ -91,6 +101,15 @@ class QuestionOrderTest {
     reply();
 
     assertThat(run.result(String.class)).isEqualTo("it: yes");
+  }
+
+  @Test
+  void butNotWhatItSaysAfterTheReply() {
+    start("ask a, hear it");
+    changeTo("ask a, hear it, ask b");
+    reply();
+
+    Outcomes.assertChangedSinceAReply(run);
   }
 
   @Test
@@ -115,7 +134,6 @@ class QuestionOrderTest {
     cluster.take(STEPS, steps, 1);
     steps = new Text(next);
     cluster.skip(ofMinutes(1));
-    assertThat(run.status().getRewinds()).isPositive();
   }
 
   private void reply() {

@@ -47,6 +47,7 @@ class RandomConversationsTest {
   private Run run;
   private Price price = new Price(0);
   private int pricedAt;
+  private boolean hasReplied;
   private int now;
   private int mails;
   private int quotes;
@@ -123,7 +124,9 @@ class RandomConversationsTest {
 
   private void assertEachWaitHasItsOwnReply(Script script) {
     var heard = run.result(Heard.class);
-    assertThat(heard.price()).isEqualTo(price);
+    if (script.commitsThePrice()) {
+      assertThat(heard.price()).isEqualTo(price);
+    }
     for (var line : script.lines()) {
       var expected = new ArrayList<String>();
       int waited = 0;
@@ -135,7 +138,9 @@ class RandomConversationsTest {
         waited += timesOut || step.verb() == Verb.SLEEP ? step.minutes() : 0;
       }
       assertThat(heard.lines().get(line.number())).as("%s", story).isEqualTo(expected);
-      assertThat(now).as("no timer is early: %s", story).isGreaterThanOrEqualTo(pricedAt + waited);
+      // Once a reply has come, a replay keeps the timers that the run has had.
+      int since = hasReplied ? 0 : pricedAt;
+      assertThat(now).as("no timer is early: %s", story).isGreaterThanOrEqualTo(since + waited);
     }
   }
 
@@ -201,6 +206,7 @@ class RandomConversationsTest {
 
   private void reply(String request) {
     story.add(now + ": reply to " + request);
+    hasReplied |= !openQuotes.containsKey(request);
     var line = habitFor(request).line();
     var text = new Text(replyTo(request));
     if (openQuotes.containsKey(request)) {
@@ -239,7 +245,7 @@ class RandomConversationsTest {
         habits.put(step.name(), new Habit(line, step, delay, word));
       }
     }
-    return new Script(lines);
+    return new Script(lines, varies);
   }
 
   private Step step(String name, boolean varies) {

@@ -6,12 +6,14 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Orders.Text;
 import dev.fermata.testkit.rewinds.Outcomes;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +95,11 @@ class RepliesTest {
 
     assertPausedInTime();
     run.waive();
+    if (how.equals("message")) {
+      cluster.skip(ofMinutes(1));
+      Outcomes.assertWaits(run); // The waiver has dropped the old yes.
+      run.send(Orders.BUYER, "2", new Text("yes"));
+    }
     assertThat(run.result(String.class)).isEqualTo("unasked yes");
   }
 
@@ -115,17 +122,19 @@ class RepliesTest {
     reply("paid");
     finishAt("dear");
 
-    assertThat(run.labels().get("phase")).as("while it catches up").containsExactly("overdue");
+    assertThat(run.isRunning()).as("whether it waits out its deadline again").isFalse();
     assertThat(run.result(String.class)).isEqualTo("overdue");
   }
 
   @Test
-  void aRunThatRepeatsATimerCanBeMigrated() {
+  void aRunWithAFalseMatchCanBeMigrated() {
     start("awaitsAPayment", "message", "cheap", 11);
     reply("paid");
-    finishAt("dear");
+    var held = desk.next();
+    changeThePrice("dear");
     cluster.redeploy(Orders.class, Conversations.class);
     run.migrate();
+    held.answer(price);
 
     assertThat(run.result(String.class)).isEqualTo("overdue");
   }
@@ -146,7 +155,13 @@ class RepliesTest {
     reply("yes");
     finishAt("cheap");
 
-    assertPausedInTime();
+    if (how.equals("message")) {
+      assertPausedInTime();
+    } else {
+      // It had asked nobody, so the tuple is no reply, and the retry's first poll gets it.
+      assertThat(run.result(String.class)).isEqualTo("yes");
+      assertThat(mail.requests()).isEmpty();
+    }
   }
 
   @Test
@@ -160,24 +175,36 @@ class RepliesTest {
   }
 
   @Test
-  void aWaitListensAgainIfNobodyHasLearnedOfItsTimeout() {
+  void aCancelThatComesAfterTheDeedOfItsTimeoutIsNotTakenAsTimely() {
     start("shipsUnlessCancelled", "message", "cheap", 5);
     changeThePrice("dear");
     cluster.skip(ofMinutes(8));
     assertThat(run.status().getRewinds()).isOne();
     reply("cancel");
 
-    assertThat(run.result(String.class)).isEqualTo("cancel");
-    assertThat(mail.requests()).isEmpty();
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(mail.requests()).containsExactly(new Text("ship 0"));
   }
 
   @Test
   void aChangedGetHasAskedNobody() {
     start("getsAQuoteFirst", "get", "cheap", 1);
+    changeThePrice("dear");
+    cluster.skip(ofMinutes(1));
+    assertThat(run.status().getRewinds()).isOne();
+    reply("yes");
+    desk.next().answer(price);
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  @Test
+  void butAReplayCannotAskItAfterAReply() {
+    start("getsAQuoteFirst", "get", "cheap", 1);
     reply("yes");
     finishAt("dear");
 
-    assertThat(run.result(String.class)).isEqualTo("yes");
+    assertPausedInTime();
   }
 
   @Test
@@ -186,7 +213,7 @@ class RepliesTest {
     changeThePrice("dear");
     reply("yes");
 
-    assertPausedInTime();
+    assertPausedInTime(Outcomes::assertDoubtsAReply);
   }
 
   @Test
@@ -230,7 +257,7 @@ class RepliesTest {
   }
 
   @Test
-  void aTupleThatWasTakenBeforeAnyOutputMayBeReplaced() {
+  void anOfferThatIsReplacedAfterTheYesNeedsAnAcceptance() {
     start("takesItsOwnOffer", "message", "cheap", 1);
     cluster.put(OFFERS.at(run.id()), new Text("tea"));
     reply("yes");
@@ -238,6 +265,8 @@ class RepliesTest {
     cluster.take(OFFERS.at(run.id()), new Text("tea"), 1);
     desk.next().answer(price);
 
+    Outcomes.assertChangedSinceAReply(run);
+    run.accept();
     assertThat(run.result(String.class)).isEqualTo("rice yes");
   }
 
@@ -247,7 +276,7 @@ class RepliesTest {
     reply("yes");
     finishAt("dear");
 
-    assertPausedInTime();
+    assertPausedInTime(Outcomes::assertDoubtsAReply);
   }
 
   @Test
@@ -274,8 +303,9 @@ class RepliesTest {
     cluster.put(OFFERS.at(""), new Text("tea"));
     start("takesTheLastOffer", "message", "cheap", 1);
     reply("yes");
+    var held = desk.next();
     cluster.take(OFFERS.at(""), new Text("tea"), 1);
-    desk.next().answer(price);
+    held.answer(price);
 
     assertThat(run.abortReason()).isEqualTo("sold-out");
   }
@@ -298,7 +328,7 @@ class RepliesTest {
     desk.next().answer(price);
 
     assertThatThrownBy(() -> run.result(String.class))
-        .hasMessageContaining("which wait that reply");
+        .hasMessageContaining(Conflicts.OVER_A_CHANGE);
   }
 
   private void start(String type, String how, String firstPrice, int minutes) {
@@ -333,9 +363,13 @@ class RepliesTest {
   }
 
   private void assertPausedInTime() {
-    Outcomes.assertDoubtsAReply(run);
+    assertPausedInTime(Outcomes::assertChangedSinceAReply);
+  }
+
+  private void assertPausedInTime(Consumer<Run> why) {
+    why.accept(run);
     run.resume();
-    Outcomes.assertDoubtsAReply(run);
+    why.accept(run);
     assertThat(mail.requests()).doesNotContain(new Text("you never replied"));
   }
 }

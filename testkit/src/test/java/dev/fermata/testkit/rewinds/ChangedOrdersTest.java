@@ -53,11 +53,11 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void butNotTheirReadingsOfTheClock() {
+  void andTheirReadingsOfTheClock() {
     put("a", "b", "c");
     var run = rewind(cluster.start("paysWithReferences", new Way("now")), () -> revise("b"));
 
-    assertConflict(run, "bank/pay");
+    run.committed();
     assertThat(bank.requests()).hasSize(1);
   }
 
@@ -197,7 +197,11 @@ class ChangedOrdersTest {
     cluster.skip(MINUTE);
     cluster.failOver();
 
-    assertThat(run.result(String.class)).isEqualTo("fallback");
+    if (slow == null) {
+      assertConflict(run, "fallback"); // Stock keeps no place among the timers.
+    } else {
+      assertThat(run.result(String.class)).isEqualTo("fallback");
+    }
     assertThat(run.status().getRewinds()).isPositive();
     assertThat(bank.requests()).containsExactly(new Ask("fallback"));
   }
@@ -274,8 +278,8 @@ class ChangedOrdersTest {
   }
 
   @Test
-  void aNewReadingInAPaymentFarAheadIsAConflict() {
-    assertConflict(rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")), "bank/pay");
+  void aReadingInAPaymentFarAheadIsKept() {
+    rewind(cluster.start("paysWithACode", new Way("")), () -> put("a")).committed();
 
     assertThat(bank.requests()).hasSize(1);
   }

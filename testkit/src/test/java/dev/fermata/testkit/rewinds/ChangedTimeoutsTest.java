@@ -39,6 +39,7 @@ class ChangedTimeoutsTest {
     shop = cluster.stub(Patience.ASK, Ask.class);
     gate = cluster.stub(Patience.GATE, Ask.class);
     rival = cluster.stub(Patience.OFFER, Ask.class);
+    cluster.stub(Patience.TELL, Ask.class).answer(ask -> ask);
   }
 
   @ParameterizedTest

@@ -43,10 +43,16 @@ class LatecomersTest {
     cluster.stub(Latecomers.CHECK, Ask.class).answer(ask -> ask);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"remindsOnce", "watchesAfterACall"})
-  void aLateApprovalShipsNothingThatWasRefunded(String type) {
-    rewound(type, "", "new").committed();
+  @Test
+  void aLateTupleShipsNothingThatWasRefunded() {
+    Outcomes.assertChangedSinceAReply(rewound("watchesAfterACall", "", "new"));
+
+    assertThat(bank.requests()).containsExactly(new Ask("refund"));
+  }
+
+  @Test
+  void aLateApprovalShipsNothingThatWasRefunded() {
+    rewound("remindsOnce", "", "new").committed();
 
     assertThat(bank.requests()).containsExactly(new Ask("refund"));
   }

@@ -22,7 +22,7 @@ final class Orders {
   record Ask(String text) {}
 
   static final Channel<Order> OPEN = Channels.named("orders", Order.class).at("");
-  static final Channel<Ask> WITHDRAWN = Channels.named("withdrawn", Ask.class).at("");
+  static final Channel<Ask> WITHDRAWN = Channels.named("withdrawn", Ask.class).asStock().at("");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);
   static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class).keyed().question();
   static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();

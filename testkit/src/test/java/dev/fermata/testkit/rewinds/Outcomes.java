@@ -24,6 +24,13 @@ public final class Outcomes {
     assertThat(paused.getDetail()).contains(Conflicts.OVER_A_REPLY);
   }
 
+  /** Lets time pass until it is paused, and expects a match to have changed since a reply. */
+  public static void assertChangedSinceAReply(Run run) {
+    var paused = run.paused();
+    assertThat(paused.getReason()).as(paused.getDetail()).isEqualTo("conflict");
+    assertThat(paused.getDetail()).contains(Conflicts.OVER_A_CHANGE);
+  }
+
   /** It has neither ended nor been paused so far. */
   public static void assertWaits(Run run) {
     assertThat(run.status().getPaused().getDetail()).isEmpty();

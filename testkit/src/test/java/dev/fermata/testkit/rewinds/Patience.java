@@ -15,10 +15,11 @@ final class Patience {
 
   record Ask(String text) {}
 
-  static final Channel<Limit> LIMIT = Channels.named("limit", Limit.class).at("");
+  static final Channel<Limit> LIMIT = Channels.named("limit", Limit.class).asStock().at("");
   static final Operation<Ask, Ask> ASK = Operation.of("shop", "ask", Ask.class);
-  static final Operation<Ask, Ask> OFFER = Operation.of("rival", "offer", Ask.class);
-  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class);
+  static final Operation<Ask, Ask> OFFER = Operation.of("rival", "offer", Ask.class).question();
+  static final Operation<Ask, Ask> GATE = Operation.of("gate", "pass", Ask.class).question();
+  static final Operation<Ask, Ask> TELL = Operation.of("buyer", "tell", Ask.class);
 
   private Patience() {}
 
@@ -46,6 +47,7 @@ final class Patience {
     var _ = flow.spawn(branch -> branch.put(outcomes, new Ask(ask(branch, way, limit))));
     var rival = flow.spawn(branch -> branch.put(outcomes, branch.call(OFFER, way)));
     var first = flow.take(outcomes);
+    flow.call(TELL, first);
     flow.call(GATE, first);
     rival.cancel();
     return first.text();

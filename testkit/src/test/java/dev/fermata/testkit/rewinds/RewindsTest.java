@@ -239,7 +239,11 @@ class RewindsTest {
     swapSeat();
     held.answer(new Ask(""));
 
-    assertThat(run.result(String.class)).isEqualTo(winner);
+    if (winner.equals("second")) {
+      assertThat(run.result(String.class)).isEqualTo(winner);
+    } else {
+      assertConflict(run, "timer"); // The timer runs again, and the late tuple is there at once.
+    }
     assertThat(bank.requests()).containsExactly(new Ask(winner));
   }
 
@@ -305,7 +309,14 @@ class RewindsTest {
           cluster.put(FIRST, new Item(0));
         };
 
-    assertThat(rewound("racesAReader", rival, change).result(String.class)).isEqualTo("winner");
+    var run = rewound("racesAReader", rival, change);
+
+    if (rival.equals("call")) {
+      assertThat(run.result(String.class)).isEqualTo("winner");
+    } else {
+      Outcomes.assertDoubtsAReply(
+          run); // The tuple came after the payment, and may be a reply to it.
+    }
     assertThat(bank.requests()).containsExactly(new Ask("winner"));
     assertThat(agency.keys().stream().distinct()).hasSizeLessThan(2);
   }

@@ -10,7 +10,7 @@ import dev.fermata.testkit.waits.Questions.Text;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A wait that times out again passes over any number of late tuples. */
+/** A replay keeps a timeout, however many tuples have come after it. */
 class LateCrowdTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 31_000})

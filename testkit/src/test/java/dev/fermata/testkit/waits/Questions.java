@@ -171,6 +171,7 @@ final class Questions {
   @Workflow
   static String hearsACrowd(Flow flow, Text unused) {
     flow.read(PRICES);
+    flow.label("stage", "voting");
     var yes = REPLIES.where(Text::text, "yes");
     if (flow.await(yes.take().or(VOTES.take()), PATIENCE).isPresent()) {
       return "in time";

@@ -30,7 +30,7 @@ class UnsentMemosTest implements Sandbox.Session {
   private final SandboxServer server = new SandboxServer(Guard.NONE, LoadResult::of, 10_000);
 
   @Test
-  void aRewindCarriesNoMemoAboutCallsThatNeverLeft() throws Program.Refused {
+  void aRewindCarriesNothingAboutCallsThatNeverLeft() throws Program.Refused {
     var program = Program.load(Program.pack(List.of(Reminder.class)));
     var history = withAFiredTimerAndAMessage(program);
     var isolation = new Isolation(Guard.NONE, _ -> this, Long.MAX_VALUE);
@@ -41,17 +41,14 @@ class UnsentMemosTest implements Sandbox.Session {
     var local = Execution.resume(program, history);
     local.run(0);
 
-    assertThat(remote.unsent().getIntentsList())
-        .isNotEmpty()
-        .isEqualTo(local.unsent().getIntentsList());
-    assertThat(remote.unsent().getIntentsList()).noneMatch(Intent::getWithItsCalls);
-    var appended = Execution.resume(program, history);
-    appended.run(0);
-    assertThat(remote.drain().getIntentsList())
-        .anyMatch(Intent::getWithItsCalls)
-        .map(Intent::getRequest)
-        .containsExactlyInAnyOrderElementsOf(
-            appended.drain().getIntentsList().stream().map(Intent::getRequest).toList());
+    assertThat(remote.unsent()).isEqualTo(local.unsent());
+    assertThat(remote.unsent().getIntentsList()).noneMatch(it -> it.getKind() != Intent.Kind.MEMO);
+    assertThat(remote.unsent().getConversation().getSaid()).isZero();
+    var appended = remote.drain();
+    assertThat(appended.getConversation().getSaid()).isNotZero();
+    var onTheLane = local.drain();
+    assertThat(appended.getIntentsList()).isEqualTo(onTheLane.getIntentsList());
+    assertThat(appended.getConversation()).isEqualTo(onTheLane.getConversation());
   }
 
   private static History withAFiredTimerAndAMessage(Program program) {

@@ -299,10 +299,11 @@ public final class PageCache {
     }
     var cursor = cursors.get(want.pattern());
     for (int i = cursor == null ? 0 : cursor.firstLeft;
-        cursor != null && cursor.applied != null && i < cursor.rows.size();
+        cursor != null && i < cursor.rows.size();
         i++) {
       var row = cursor.rows.get(i);
-      if (row.getTuple().equals(pick.getTuple())) {
+      boolean isAGuess = cursor.applied == null && !row.hasFirstPut();
+      if (!isAGuess && row.getTuple().equals(pick.getTuple())) {
         return needed < row.getCount() && (needed == 1 || !atTheLatest)
             ? row.getFirstPut()
             : SerialOrder.later(row.getFirstPut(), row.getLastPut());
