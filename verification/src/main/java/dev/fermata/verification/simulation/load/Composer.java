@@ -59,17 +59,6 @@ final class Composer {
         random.chance(0.3));
   }
 
-  /** Whether it makes the same calls and waits, whatever its cues and the clock say. */
-  static boolean isSteady(Score score) {
-    return !score.fickle() && score.parts().stream().allMatch(Composer::isSteady);
-  }
-
-  private static boolean isSteady(Part part) {
-    return STEADY_FIGURES.contains(part.figure())
-        && STEADY_WORDINGS.contains(part.manner().wording())
-        && part.parts().stream().allMatch(Composer::isSteady);
-  }
-
   private List<Part> parts(int depth, int most) {
     var parts = new ArrayList<Part>();
     for (int id = random.between(1, most); id > 0; id--) {

@@ -24,20 +24,22 @@ final class CorrespondenceModel implements Model {
       return ended.abortedWithoutReason();
     }
     var diary = Models.result(ended, Diary.class);
-    judgeOrder(ended, diary.letters().stream().map(Taken::id).toList());
+    // A waiver retries the workflow without the messages that an earlier run has read.
+    boolean isWaived = ended.waiversBy(Long.MAX_VALUE) > 0;
+    judgeOrder(ended, isWaived, diary.letters().stream().map(Taken::id).toList());
     for (var message : ended.messages()) {
       var taken = diary.letters().stream().filter(it -> it.id().equals(message.id())).findFirst();
       boolean unread = message.fate() == Fate.UNREAD || message.fate() == Fate.TOO_LATE;
-      if (taken.isPresent() ? unread : message.fate() == Fate.UNANSWERED) {
+      if (taken.isPresent() ? unread : message.fate() == Fate.UNANSWERED && !isWaived) {
         ended.violates(Rule.MESSAGES, "%s is untrue, given %s", message, diary);
       }
-      if (ended.waiversBy(Long.MAX_VALUE) == 0) {
+      if (!isWaived) {
         judgeAnswer(ended, message, taken.map(Taken::answer).orElse(""));
         taken.ifPresent(it -> judgeLateness(ended, message, it));
       }
     }
-    var cue = new Event.Query("cues", diary.cue().key(), Json.write(diary.cue()));
-    return new WorkflowEffects(List.of(Models.exactly(1, cue)), List.of());
+    var cues = diary.cues().stream().map(it -> new Event.Query("cues", it.key(), Json.write(it)));
+    return new WorkflowEffects(cues.map(it -> Models.exactly(1, it)).toList(), List.of());
   }
 
   /** However the workflow ends, a message that was recorded stays so, and has one final fate. */
@@ -56,8 +58,8 @@ final class CorrespondenceModel implements Model {
     }
   }
 
-  /** The run took a prefix of the messages, each once. */
-  private static void judgeOrder(WorkflowEvidence ended, List<String> taken) {
+  /** The run took a prefix of the messages, each once. After a waiver the prefix may have gaps. */
+  private static void judgeOrder(WorkflowEvidence ended, boolean isWaived, List<String> taken) {
     var sent = ended.messages().stream().map(Message::id).toList();
     if (Set.copyOf(taken).size() < taken.size() || !sent.containsAll(taken)) {
       ended.violates(Rule.MESSAGES, "it took %s, of %s", taken, sent);
@@ -67,6 +69,7 @@ final class CorrespondenceModel implements Model {
       for (var earlier : ended.messages()) {
         if (place >= 0
             && earlier.seenAt() < later.sentAt()
+            && (!isWaived || taken.contains(earlier.id()))
             && !taken.subList(0, place).contains(earlier.id())) {
           ended.violates(Rule.MESSAGES, "it took %s, but %s preceded %s", taken, earlier, later);
         }

@@ -1,59 +1,55 @@
 package dev.fermata.verification.simulation.load;
 
+import static dev.fermata.verification.simulation.programs.Dialogues.CONFIRM;
 import static dev.fermata.verification.simulation.programs.Dialogues.HEARD;
-import static dev.fermata.verification.simulation.programs.Dialogues.NOTHING;
 import static dev.fermata.verification.simulation.programs.Dialogues.RUNNERS;
-import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.schema.MessageStatus;
+import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
+import dev.fermata.verification.simulation.load.DialogueRecord.Request;
+import dev.fermata.verification.simulation.load.DialogueRecord.Sending;
 import dev.fermata.verification.simulation.programs.Dialogues;
-import dev.fermata.verification.simulation.programs.Dialogues.Change;
-import dev.fermata.verification.simulation.programs.Dialogues.Exchange;
+import dev.fermata.verification.simulation.programs.Dialogues.Balance;
+import dev.fermata.verification.simulation.programs.Dialogues.Fare;
 import dev.fermata.verification.simulation.programs.Dialogues.Manner;
 import dev.fermata.verification.simulation.programs.Dialogues.Script;
+import dev.fermata.verification.simulation.programs.Dialogues.Seat;
 import dev.fermata.verification.simulation.programs.Dialogues.Source;
-import dev.fermata.verification.simulation.programs.Dialogues.Step;
 import dev.fermata.verification.simulation.programs.Dialogues.Topic;
 import dev.fermata.verification.simulation.programs.Dialogues.Words;
-import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
- * The other side of one generated dialogue. It replies soon, late or never, and judges all that it
- * is told by what it has really said, and when. It knows nothing of runs or rewinds.
+ * The outside world of one generated dialogue. It replies soon, late or never, changes the data
+ * that the dialogue has matched, and records all that for its {@link DialogueJudge}.
  */
 final class Customer {
-  private record Request(String key, long cameAt) {}
-
-  /** A timer's clock may run faster than the world's. */
-  private static final double CLOCK_TOLERANCE = 0.98;
+  private static final int OK = 200;
+  private static final int ACCEPTED = 202;
+  private static final int FIRST_BALANCE = 10;
 
   final String id;
   final Script script;
-
-  /** Whether the fare changes none of its calls and waits. */
-  final boolean isSteady;
+  final DialogueJudge judge;
 
   private final World world;
   private final Clients clients;
   private final SeededRandom random;
-  private final Map<String, Request> requests = new LinkedHashMap<>();
-
-  /** By request: what it has replied, when that was acknowledged, and what was said to be heard. */
-  private final Map<String, String> replies = new HashMap<>();
-
-  private final Map<String, Long> acknowledgedAt = new HashMap<>();
-  private final Map<String, String> heard = new HashMap<>();
+  private final DialogueRecord record = new DialogueRecord();
+  private final double replyRate;
   private int sent;
+
+  /** How many replies and changes have been planned, and are not yet acknowledged. */
   private int underWay;
+
   private boolean hasLeft;
 
   Customer(World world, Clients clients, SeededRandom random, int number) {
@@ -61,158 +57,142 @@ final class Customer {
     this.clients = clients;
     this.random = random;
     id = "dialogue-" + number;
-    isSteady = random.chance(0.6);
-
-    var topics = new ArrayList<Topic>();
-    for (int count = random.between(1, 2); topics.size() < count; ) {
-      // A reply that is quicker than its wait looks like stock there, so it may change its
-      // question.
-      var source = Source.values()[random.between(0, Source.values().length - (isSteady ? 1 : 2))];
-      var key = (source == Source.COMMON_CHANNEL ? "desk" + number : id) + "/" + topics.size();
-      topics.add(new Topic(topics.size(), source, key, steps(topics.size())));
-    }
-    script = new Script("d" + number, topics);
+    script = DialogueScripts.generate(random, id, number);
+    judge = new DialogueJudge(world, id, script, record);
+    replyRate = random.chance(0.2) ? 0 : 0.7;
+    record.firstFare = random.between(0, 1);
+    record.balance = FIRST_BALANCE;
   }
 
-  private List<Step> steps(int topic) {
-    var manners = new ArrayList<>(List.of(Manner.values()));
-    if (isSteady) {
-      manners.remove(Manner.POLLING_UNTIL); // Its number of waits depends on when it runs.
-    }
-    var steps = new ArrayList<Step>();
-    for (int count = random.between(1, 4); steps.size() < count; ) {
-      if (topic > 0 || !isSteady || steps.stream().anyMatch(it -> it.manner() == Manner.ORDER)) {
-        manners.remove(Manner.ORDER);
-      }
-      var manner = random.pick(manners);
-      steps.add(
-          new Step(
-              topic + "." + steps.size(),
-              manner,
-              4 * (int) (manner == Manner.RACE ? random.scale(1, 20) : random.scale(10, 300)),
-              random.chance(isSteady ? 0.5 : 0.1),
-              random.chance(0.7),
-              isSteady || random.chance(0.6)
-                  ? Change.NONE
-                  : random.pick(List.of(Change.values()))));
-    }
-    return steps;
+  /** Puts the tuples that the dialogue begins with. */
+  void prepare(Runnable then) {
+    var tuples =
+        List.of(
+            tuple("fares", new Fare(record.firstFare)),
+            tuple("stalls", new Seat(1)),
+            tuple("stalls", new Seat(2)),
+            tuple("balances", new Balance(FIRST_BALANCE)));
+    transact(Map.of("put", tuples), then);
   }
 
-  void onRequest(String text, String key) {
-    var first = requests.putIfAbsent(text, new Request(key, world.scheduler.millis()));
+  void beginChanges() {
+    changeTheFare(random.between(1, 3));
+    if (script.takesASeat()) {
+      int taken = random.between(1, 2);
+      record.seatLeft = 3 - taken;
+      var take = Map.of("take", List.of(match("stalls", new Seat(taken))));
+      plan("a rival", random.scale(30, 2_000), done -> transact(take, done));
+    }
+    if (script.debits()) {
+      plan("a balance", random.scale(30, 4_000), this::changeTheBalance);
+    }
+  }
+
+  CallTransport.Result onRequest(String text, CallTransport.Post post) {
+    var key = post.idempotencyKey();
+    var first = record.requests.putIfAbsent(text, new Request(key, world.scheduler.millis()));
     int told = text.indexOf(HEARD);
+    boolean asks = Character.isDigit(text.charAt(0)) && told < 0 && !text.endsWith("?");
     if (first != null) {
-      require(first.key().equals(key), "'%s' came under two keys", text);
+      judge.require(first.key().equals(key), "'%s' came under two keys", text);
     } else if (told >= 0) {
-      judge(new Exchange(text.substring(0, told), text.substring(told + HEARD.length())));
-    } else if (!text.equals(Dialogues.DONE) && !text.endsWith("?") && !hasLeft) {
-      perhapsReply(text);
+      judge.onTold(text.substring(0, told), text.substring(told + HEARD.length()));
+    } else if (text.startsWith(CONFIRM)) {
+      var yes = "yes to " + text;
+      reply(
+          text, yes, random.scale(1, 500), done -> send(Dialogues.CONFIRMATIONS.name(), yes, done));
+    } else if (asks) {
+      perhapsReply(text, post.replyToken());
     }
+    return asks && script.stepOf(text).manner() == Manner.POSTED
+        ? new CallTransport.Responded(ACCEPTED, ByteString.EMPTY)
+        : new CallTransport.Responded(OK, post.body());
   }
 
-  /** Once all is said, it lets the dialogue end. */
+  /** Once all is said and changed, it lets the dialogue end. */
   void leaveIfDone() {
-    if (!hasLeft && underWay == 0 && requests.containsKey(Dialogues.DONE)) {
+    if (!hasLeft && underWay == 0 && record.requests.containsKey(Dialogues.DONE)) {
       hasLeft = true;
-      put(script.key(), "", () -> {});
+      transact(Map.of("put", List.of(tuple("gates", new Words("")))), () -> {});
     }
   }
 
-  void judge(Dialogues.Minutes minutes) {
-    var made = new ArrayList<String>();
-    for (var topic : minutes.topics()) {
-      var unheard = new ArrayList<String>();
-      for (var exchange : topic) {
-        judge(exchange);
-        var request = exchange.request();
-        made.addAll(List.of(request, request + "?", request + HEARD + exchange.heard()));
-        unheard.add(replies.getOrDefault(request, request + "?"));
-        require(
-            exchange.heard().equals(NOTHING) || unheard.remove(exchange.heard()),
-            "%s has a reply to no question that this run had asked, in %s",
-            exchange,
-            topic);
-      }
-    }
-    for (var text : requests.keySet()) {
-      require(
-          text.equals(Dialogues.DONE) || !stepOf(text).byDeeds() || made.contains(text),
-          "it committed without the deed '%s'",
-          text);
-    }
+  private void changeTheFare(int times) {
+    plan(
+        "a fare",
+        random.scale(30, 2_000),
+        done -> {
+          var change =
+              replacing("fares", new Fare(record.lastFare()), new Fare(record.lastFare() + 1));
+          var sending = new Sending(world.scheduler.millis());
+          record.fareChanges.add(sending);
+          transact(
+              change,
+              () -> {
+                sending.acknowledgedAt = world.scheduler.millis();
+                if (times > 1) {
+                  changeTheFare(times - 1);
+                }
+                done.run();
+              });
+        });
   }
 
-  void require(boolean holds, String problem, Object... details) {
-    if (!holds) {
-      world.fail(
-          Check.REPLIES, "%s: %s, under %s".formatted(id, problem.formatted(details), script));
-    }
+  private void changeTheBalance(Runnable done) {
+    record.balance = 2 * FIRST_BALANCE;
+    record.balanceHasChanged = true;
+    transact(replacing("balances", new Balance(FIRST_BALANCE), new Balance(record.balance)), done);
   }
 
-  private void judge(Exchange exchange) {
-    var request = exchange.request();
-    var step = stepOf(request);
-    var before = heard.putIfAbsent(request, exchange.heard());
-    require(
-        !isSteady || before == null || before.equals(exchange.heard()),
-        "a rewind has turned '%s' into %s",
-        String.valueOf(before),
-        exchange);
-
-    if (step.manner() == Manner.ORDER) {
-      var order = requireNonNull(replies.get(request));
-      require(order.equals(exchange.heard()), "%s came as %s", exchange, order);
-    } else if (exchange.heard().equals(NOTHING)
-        && step.manner() != Manner.FIRM
-        && step.manner() != Manner.POLLING_UNTIL) {
-      double due =
-          requireNonNull(requests.get(request)).cameAt() + CLOCK_TOLERANCE * step.millis() - 1;
-      require(world.scheduler.millis() >= due, "%s has timed out early", exchange);
-      require(
-          acknowledgedAt.getOrDefault(request, Long.MAX_VALUE) >= due,
-          "%s, though its reply came in time",
-          exchange);
-    }
-  }
-
-  private void perhapsReply(String request) {
-    var step = stepOf(request);
-    var topic = topicOf(request);
+  private void perhapsReply(String request, String token) {
+    var step = script.stepOf(request);
+    var topic = script.topicOf(request);
+    long delay = random.scale(1, 2L * step.millis());
+    var text = DialogueScripts.isSteady(script) && random.chance(0.5) ? "yes" : "yes to " + request;
     if (step.manner() == Manner.ORDER) {
       var order = random.shuffled(RUNNERS);
-      replies.put(request, String.join(",", order));
-      underWay++;
-      sendInOrder(topic, order);
-    } else if (step.manner() != Manner.SLEEP
-        && step.manner() != Manner.RACE
-        && random.chance(0.7)) {
-      var text = isSteady && random.chance(0.5) ? "yes" : "yes to " + request;
-      replies.put(request, text);
-      underWay++;
-      clients.later("a reply", random.scale(1, 2L * step.millis()), () -> reply(request, text));
+      reply(request, String.join(",", order), 0, done -> sendInOrder(topic, order, done));
+    } else if (step.manner() == Manner.POSTED) {
+      reply(request, text, delay, done -> post(token, text, done));
+    } else if (step.manner().getsReplies() && !hasLeft && random.chance(replyRate)) {
+      boolean byMessage =
+          topic.source() == Source.MAILBOX
+              || (topic.source() == Source.EITHER && random.chance(0.5));
+      var mailbox = Dialogues.MAILBOXES.get(topic.number()).name();
+      reply(
+          request,
+          text,
+          delay,
+          byMessage ? done -> send(mailbox, text, done) : done -> put(topic.key(), text, done));
     }
   }
 
-  private void reply(String request, String text) {
-    var topic = topicOf(request);
-    Runnable acknowledged =
-        () -> {
-          acknowledgedAt.put(request, world.scheduler.millis());
-          underWay--;
-        };
-    if (topic.source() == Source.MAILBOX
-        || (topic.source() == Source.EITHER && random.chance(0.5))) {
-      send(Dialogues.MAILBOXES.get(topic.number()).name(), text, acknowledged);
-    } else {
-      put(topic.key(), text, acknowledged);
-    }
+  private void reply(String request, String text, long delayMillis, Consumer<Runnable> delivery) {
+    record.replyTexts.put(request, text);
+    plan(
+        "a reply",
+        delayMillis,
+        done -> {
+          var sending = new Sending(world.scheduler.millis());
+          record.replies.put(request, sending);
+          delivery.accept(
+              () -> {
+                sending.acknowledgedAt = world.scheduler.millis();
+                done.run();
+              });
+        });
   }
 
-  private void sendInOrder(Topic topic, List<String> runners) {
-    Runnable rest = () -> sendInOrder(topic, runners.subList(1, runners.size()));
+  /** Runs the task later. The customer does not leave until the task has called back. */
+  private void plan(String what, long delayMillis, Consumer<Runnable> task) {
+    underWay++;
+    clients.later(what, delayMillis, () -> task.accept(() -> underWay--));
+  }
+
+  private void sendInOrder(Topic topic, List<String> runners, Runnable done) {
+    Runnable rest = () -> sendInOrder(topic, runners.subList(1, runners.size()), done);
     if (runners.isEmpty()) {
-      underWay--;
+      done.run();
     } else if (runners.getFirst().equals(RUNNERS.getLast())) {
       send(runners.getFirst(), "", rest);
     } else {
@@ -224,9 +204,22 @@ final class Customer {
   private void send(String mailbox, String text, Runnable then) {
     var name = "m" + sent++;
     var body = LargeChannel.canonical(new Words(text));
+    var sending = new Sending(world.scheduler.millis());
+    record.messages.put(name, sending);
     clients.<MessageStatus>retryUntilKnown(
         "a message to " + id,
         (lane, done) -> lane.clientService().messages().send(id, mailbox, name, body, 0, done),
+        _ -> {
+          sending.acknowledgedAt = world.scheduler.millis();
+          then.run();
+        });
+  }
+
+  private void post(String token, String text, Runnable then) {
+    var body = LargeChannel.canonical(new Words(text));
+    clients.<Receipt>retryUntilKnown(
+        "an answer to " + id,
+        (lane, done) -> lane.clientService().reply(token, OK, body, done),
         _ -> then.run());
   }
 
@@ -235,18 +228,23 @@ final class Customer {
     transact(Map.of("put", List.of(tuple)), then);
   }
 
-  void transact(Object change, Runnable then) {
+  private void transact(Object change, Runnable then) {
     var name = script.key() + "-" + sent++;
     var body = LargeChannel.canonical(change);
     clients.<Status>expectSuccess(
         name, (lane, done) -> lane.clientService().transact(name, body, done), _ -> then.run());
   }
 
-  private Topic topicOf(String request) {
-    return script.topics().get(request.charAt(0) - '0');
+  private Map<String, Object> replacing(String channel, Record old, Record replacement) {
+    return Map.of(
+        "take", List.of(match(channel, old)), "put", List.of(tuple(channel, replacement)));
   }
 
-  private Step stepOf(String request) {
-    return topicOf(request).steps().get(request.charAt(2) - '0');
+  private Map<String, Object> tuple(String channel, Record tuple) {
+    return Map.of("channel", channel, "key", script.key(), "tuple", tuple);
+  }
+
+  private Map<String, Object> match(String channel, Record tuple) {
+    return Map.of("channel", channel, "key", script.key(), "match", tuple);
   }
 }

@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.port.CallTransport;
@@ -18,15 +19,16 @@ import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Generated {@link Dialogues} among rewinds, pauses and migrations. Each {@link Customer} judges
- * its own. One whose calls and waits do not depend on its fare must never be in a conflict, and any
- * other is cancelled in one.
+ * Runs generated {@link Dialogues} among changes of their data, pauses and migrations. Each has a
+ * {@link Customer} and a {@link DialogueJudge}. In a conflict, an operator accepts the new fare or
+ * cancels.
  */
 public final class DialogueLoad {
   private static final int DIALOGUES = 5;
@@ -40,9 +42,7 @@ public final class DialogueLoad {
   private final SeededRandom random;
   private final Map<String, Customer> customers = new TreeMap<>();
 
-  /** The last fare of each dialogue that has had all its changes. */
-  private final Map<String, Integer> lastFares = new HashMap<>();
-
+  private final Set<String> accepted = new HashSet<>();
   private boolean isRestored;
 
   public DialogueLoad(SimulatedCluster fleet, Clients clients, Services services) {
@@ -66,13 +66,10 @@ public final class DialogueLoad {
 
   public void useWithin(int millis) {
     for (var customer : customers.values()) {
-      int fare = random.between(0, 1);
       clients.later(
           customer.id,
           random.between(0, millis / 2),
-          () ->
-              customer.transact(
-                  Map.of("put", fare(customer, "tuple", fare)), () -> start(customer, fare)));
+          () -> customer.prepare(() -> start(customer)));
     }
     if (!customers.isEmpty()) {
       clients.later(
@@ -96,19 +93,19 @@ public final class DialogueLoad {
     var customer = customers.get(post.workflow());
     if (customer != null && !isRestored) {
       var words = Json.parse(post.body().toStringUtf8(), Dialogues.Words.class);
-      customer.onRequest(words.text(), post.idempotencyKey());
+      return customer.onRequest(words.text(), post);
     }
     return new CallTransport.Responded(200, post.body());
   }
 
-  private void start(Customer customer, int fare) {
+  private void start(Customer customer) {
     var id = customer.id;
     var script = LargeChannel.canonical(customer.script);
     clients.<Status>expectSuccess(
         id,
         (lane, then) -> lane.clientService().start(id, "dialogue", script, "", then),
         _ -> {
-          changeTheFare(customer, fare, fare + random.between(1, 3));
+          customer.beginChanges();
           follow(customer);
           if (random.chance(0.5)) {
             Clients.Request<Status> pause = (lane, then) -> lane.clientService().pause(id, then);
@@ -117,58 +114,55 @@ public final class DialogueLoad {
         });
   }
 
-  private void changeTheFare(Customer customer, int fare, int last) {
-    if (fare == last) {
-      lastFares.put(customer.id, last);
-      return;
-    }
-    var change =
-        Map.of("take", fare(customer, "match", fare), "put", fare(customer, "tuple", fare + 1));
-    clients.later(
-        "a fare",
-        random.scale(30, 2_000),
-        () -> customer.transact(change, () -> changeTheFare(customer, fare + 1, last)));
-  }
-
   private void follow(Customer customer) {
     clients.<Status>expectSuccess(
         customer.id,
-        (lane, then) -> lane.clientService().status(customer.id, 0, then),
+        (lane, then) -> lane.clientService().status(customer.id, POLL_MILLIS, then),
         status -> {
           if (status.hasEnding()) {
             judge(customer, status);
             return;
           } else if (status.hasPaused()) {
             onPaused(customer, status.getPaused());
-          } else if (lastFares.containsKey(customer.id)) {
+          } else {
             customer.leaveIfDone();
           }
-          clients.later(customer.id, POLL_MILLIS, () -> follow(customer));
+          clients.later(customer.id, 1, () -> follow(customer));
         });
   }
 
   private void onPaused(Customer customer, Paused paused) {
     if (paused.getReason().equals(Conflicts.REASON)) {
-      customer.require(
-          !customer.isSteady, "a harmless rewind has paused it: %s", paused.getDetail());
-      clients.<Status>ask((lane, then) -> lane.clientService().cancel(customer.id, then), _ -> {});
+      world.reach(CoveragePoint.PAUSED_DIALOGUE);
+      customer.judge.onConflict(paused.getDetail());
+      if (customer.script.use() == Dialogues.Use.BOUGHT && !paused.getAcceptance().isEmpty()) {
+        accept(customer);
+      } else {
+        clients.<Status>ask(
+            (lane, then) -> lane.clientService().cancel(customer.id, then), _ -> {});
+      }
     } else {
       clients.<Status>ask((lane, then) -> lane.clientService().resume(customer.id, then), _ -> {});
     }
   }
 
+  private void accept(Customer customer) {
+    accepted.add(customer.id);
+    var accept = Intervention.accept(customer.id);
+    clients.<Status>ask((lane, then) -> lane.clientService().intervene(accept, then), _ -> {});
+  }
+
   private void judge(Customer customer, Status status) {
     var ending = status.getEnding();
-    if (!ending.getCommitted()) {
-      customer.require(ending.getReason().equals("cancelled"), "it ended as %s", ending);
-      return;
+    if (ending.getCommitted()) {
+      var minutes = Json.parse(ending.getResult().toStringUtf8(), Dialogues.Minutes.class);
+      customer.judge.onCommit(minutes, accepted.contains(customer.id));
+      if (accepted.contains(customer.id)) {
+        world.reach(CoveragePoint.ACCEPTED_DIALOGUE);
+      }
+    } else if (!ending.getReason().equals("cancelled")) {
+      customer.judge.onAbort(ending.getReason());
     }
-    var minutes = Json.parse(ending.getResult().toStringUtf8(), Dialogues.Minutes.class);
-    customer.require(
-        lastFares.getOrDefault(customer.id, -1) == minutes.fare().version(),
-        "it committed at %s",
-        minutes.fare());
-    customer.judge(minutes);
     if (status.getRewinds() > 0) {
       world.reach(CoveragePoint.REWOUND_DIALOGUE);
     }
@@ -185,11 +179,5 @@ public final class DialogueLoad {
     var address = Map.of(Dialogues.SERVICE, "http://customer");
     clients.<Admin.Deployed>expectSuccess(
         "a deploy", (lane, then) -> lane.admin().deploy(jar, address, then), _ -> done.run());
-  }
-
-  private static List<Map<String, Object>> fare(Customer customer, String field, int version) {
-    return List.of(
-        Map.of(
-            "channel", "fares", "key", customer.script.key(), field, new Dialogues.Fare(version)));
   }
 }

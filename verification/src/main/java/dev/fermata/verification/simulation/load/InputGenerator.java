@@ -318,13 +318,15 @@ final class InputGenerator {
 
   private List<Item> correspondenceAndItsRewinds() {
     var cue = random.pick(Improvisations.KEYS);
+    boolean quotes = random.chance(0.2);
     var habit =
         new Correspondence.Habit(
             cue,
             random.between(1, 4),
             random.scale(20, 1_000),
             random.chance(0.4),
-            random.chance(0.2));
+            quotes || random.chance(0.3),
+            quotes);
     return List.of(new Item(CorrespondenceModel.TYPE, habit), recue(cue));
   }
 

@@ -20,9 +20,11 @@ import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,6 +74,7 @@ final class Participants {
    */
   private final Map<String, Boolean> overruled = new HashMap<>();
 
+  private final Set<String> postedFor = new HashSet<>();
   private long refs;
 
   Participants(World world, Supplier<Clients> clients) {
@@ -179,6 +182,11 @@ final class Participants {
     atLoss = books.copy();
   }
 
+  /** Whether it has answered a prepare of this workflow with a 202, and posted its yes. */
+  boolean hasPostedFor(String workflow) {
+    return postedFor.contains(workflow);
+  }
+
   void onRestore() {
     if (atLoss != null) {
       books = atLoss;
@@ -203,6 +211,7 @@ final class Participants {
       var mark = ByteString.copyFromUtf8(random.chance(0.1) ? "\uFEFF" : "");
       return new CallTransport.Responded(200, mark.concat(yes(ref)));
     }
+    postedFor.add(post.workflow());
     clients
         .get()
         .<Receipt>retryUntilKnown(

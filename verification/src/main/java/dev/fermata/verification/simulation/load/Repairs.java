@@ -65,7 +65,7 @@ final class Repairs {
   private final Set<Submission> considered = new HashSet<>();
 
   private final List<Submission> movable = new ArrayList<>();
-  private final ReplyPauses replyPauses = new ReplyPauses();
+  private final ReplyPauses replyPauses;
 
   /** The first version was deployed at the first try, so no repeat of that can come later. */
   private boolean firstDeployIsOver;
@@ -79,6 +79,7 @@ final class Repairs {
     this.isRestored = isRestored;
     this.world = world;
     this.clients = clients;
+    replyPauses = new ReplyPauses(services);
     random = SeededRandom.of(world);
     interventionRate = random.pick(List.of(0.0, 0.2, 0.8));
   }
@@ -142,7 +143,7 @@ final class Repairs {
       }
       migrate(order);
     } else if (paused.getReason().equals(Conflicts.REASON)
-        && (mayConflict(order) || (isOverAReply(paused) && replyPauses.hasReason(order)))) {
+        && (mayConflict(order) || replyPauses.hasReason(order, paused))) {
       if (!held.contains(order) && considered.add(order)) {
         clients.later("a conflict", random.scale(1, 500), () -> settle(order, paused));
       }
@@ -186,17 +187,13 @@ final class Repairs {
     };
   }
 
-  private static boolean isOverAReply(Paused paused) {
-    return paused.getDetail().contains(Conflicts.OVER_A_REPLY);
-  }
-
   /** A plain resume must only lead to the same conflict. */
   private void settle(Submission order, Paused paused) {
     considered.remove(order);
     if (order.outcome() != null || held.contains(order)) {
       return;
     }
-    if (order.submission.type().equals(TYPE) || random.chance(0.2)) {
+    if (order.submission.type().equals(TYPE) || (mayConflict(order) && random.chance(0.2))) {
       order.cancel();
       return;
     }
@@ -221,7 +218,7 @@ final class Repairs {
                 .intervene(resume.ifPausedAs(Conflicts.REASON).stamped(stamp), then),
         outcome -> {
           if (waives
-              && isOverAReply(paused)
+              && ReplyPauses.isOverAReply(paused)
               && outcome instanceof Outcome.Done<Status>(var status)
               && status.getTookEffect()) {
             onWaivedOverAReply(order, paused);
@@ -231,7 +228,7 @@ final class Repairs {
 
   private void onWaivedOverAReply(Submission order, Paused paused) {
     world.reach(CoveragePoint.WAIVED_REPLY);
-    if (!replyPauses.countWaived(order) && !mayConflict(order)) {
+    if (!replyPauses.countEnded(order, paused) && !mayConflict(order)) {
       world.fail(
           Check.HONEST_ANSWERS,
           "%s was paused more often than its data changed: %s"

@@ -230,6 +230,15 @@ public final class Services {
     return call.arrivedAt() < forgottenBefore || purged.contains(call.workflow());
   }
 
+  /**
+   * Whether a service has set out to post the answer to a call of this workflow with side effects.
+   */
+  boolean hasPostedForADeedOf(String workflow) {
+    return participants.hasPostedFor(workflow)
+        || deferred.stream()
+            .anyMatch(it -> it.workflow().equals(workflow) && !it.operation().startsWith("ask"));
+  }
+
   void onResuming(String workflow) {
     resumed.add(workflow);
   }

@@ -17,10 +17,16 @@ import java.util.List;
 public final class Correspondence {
   /**
    * @param reminds whether it tells a service of each silence but the last
+   * @param usesTheCue whether it returns the cue, which also decides on the branch that listens
    * @param quotes whether its replies name the cue, so that a rewind leads to a conflict
    */
   public record Habit(
-      String cue, int silences, long patienceMillis, boolean reminds, boolean quotes) {}
+      String cue,
+      int silences,
+      long patienceMillis,
+      boolean reminds,
+      boolean usesTheCue,
+      boolean quotes) {}
 
   public enum Wish {
     REPLY,
@@ -38,7 +44,10 @@ public final class Correspondence {
    */
   public record Taken(String id, String answer, int silences) {}
 
-  public record Diary(Cue cue, List<Taken> letters) {}
+  /**
+   * @param cues the one that it has read, or none if its habit has no use for it
+   */
+  public record Diary(List<Cue> cues, List<Taken> letters) {}
 
   public static final Mailbox<Letter, Answer> LETTERS =
       Mailbox.of("letters", Letter.class, Answer.class);
@@ -55,7 +64,7 @@ public final class Correspondence {
   @Workflow
   public static Diary correspond(Flow flow, Habit habit) {
     var cue = flow.read(CUES.at(habit.cue()));
-    return cue.items() % 2 == 0
+    return !habit.usesTheCue() || cue.items() % 2 == 0
         ? listen(flow, habit, cue)
         : flow.fork(branch -> listen(branch, habit, cue)).join();
   }
@@ -83,7 +92,7 @@ public final class Correspondence {
         choice = LETTERS.next();
       }
     }
-    return new Diary(cue, letters);
+    return new Diary(habit.usesTheCue() ? List.of(cue) : List.of(), letters);
   }
 
   private static String answer(Flow flow, Message<Letter, Answer> letter, String text) {

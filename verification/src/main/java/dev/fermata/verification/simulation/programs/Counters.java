@@ -18,7 +18,8 @@ public final class Counters {
 
   public record Incremented(List<Long> from, List<String> refs) {}
 
-  private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
+  private static final Channels<Counter> COUNTERS =
+      Channels.named("counters", Counter.class).asStock();
 
   private Counters() {}
 

@@ -12,11 +12,36 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads a fare, and then talks with a customer in each of its branches, as a script says. */
+/**
+ * Looks at a fare, and then talks with a customer in each of its branches, as a script says. It
+ * ends only when a gate opens, so every change of its data comes before its commit.
+ */
 public final class Dialogues {
   public record Words(String text) {}
 
   public record Fare(int version) {}
+
+  public record Seat(int number) {}
+
+  public record Balance(int cents) {}
+
+  /** What the program does with the fare, apart from its steps. */
+  public enum Use {
+    /** Reads it, and commits nothing that depends on it. */
+    IGNORED,
+    /** Reads it, and returns it. */
+    BOUGHT,
+    /** Reads it, and at the end aborts if it is too dear. */
+    CHECKED,
+    /** Peeks at it, and returns what it saw. */
+    PEEKED,
+    /** Peeks at it, and at the end asks again until the fare that was confirmed is still there. */
+    PINNED;
+
+    public boolean peeks() {
+      return this == PEEKED || this == PINNED;
+    }
+  }
 
   /** How a step waits, after it has asked. */
   public enum Manner {
@@ -34,7 +59,13 @@ public final class Dialogues {
     /** For a call, against a timer. */
     RACE,
     /** For a tuple on each of two channels and for a message, to see which come first. */
-    ORDER
+    ORDER,
+    /** For the answer to a deed, which the customer posts later. */
+    POSTED;
+
+    public boolean getsReplies() {
+      return this != SLEEP && this != RACE;
+    }
   }
 
   public enum Source {
@@ -63,12 +94,53 @@ public final class Dialogues {
    */
   public record Topic(int number, Source source, String key, List<Step> steps) {}
 
-  public record Script(String key, List<Topic> topics) {}
+  /**
+   * @param takesASeat whether it takes one of two seats before it talks
+   * @param debits whether it takes one cent from a balance after it has talked
+   */
+  public record Script(
+      String key, Use use, boolean takesASeat, boolean debits, List<Topic> topics) {
+    /** The topic that a request belongs to, which begins with the name of its step. */
+    public Topic topicOf(String request) {
+      return topics.get(request.charAt(0) - '0');
+    }
 
-  public record Exchange(String request, String heard) {}
+    public Step stepOf(String request) {
+      return topicOf(request).steps().get(request.charAt(2) - '0');
+    }
 
-  public record Minutes(Fare fare, List<List<Exchange>> topics) {}
+    public List<Step> steps() {
+      return topics.stream().flatMap(topic -> topic.steps().stream()).toList();
+    }
+  }
 
+  /**
+   * @param message the id of the message that it came in, or empty
+   * @param receivedAtMillis that of the message
+   */
+  public record Heard(String text, String message, long receivedAtMillis) {
+    static Heard of(String text) {
+      return new Heard(text, "", 0);
+    }
+  }
+
+  /**
+   * @param clockMillis what the clock said after a reply, or 0 without one
+   */
+  public record Exchange(String request, Heard heard, long clockMillis) {}
+
+  /**
+   * A number that the script has no use for is {@link #UNUSED}.
+   *
+   * @param confirmation the reply to the last request to confirm a new fare, or empty
+   */
+  public record Minutes(
+      int fare, int seat, int balance, List<List<Exchange>> topics, String confirmation) {}
+
+  public static final int UNUSED = -1;
+  public static final int FIRST_DEAR_FARE = 2;
+  public static final String TOO_DEAR = "too-dear";
+  public static final String CONFIRM = "confirm ";
   public static final String SERVICE = "customer";
   public static final String NOTHING = "nothing";
   public static final String HEARD = " heard ";
@@ -80,7 +152,13 @@ public final class Dialogues {
           Mailbox.of("two", Words.class, Words.class),
           Mailbox.of("courier", Words.class, Words.class));
 
+  public static final Mailbox<Words, Words> CONFIRMATIONS =
+      Mailbox.of("confirmations", Words.class, Words.class);
+
   private static final Channels<Fare> FARES = Channels.named("fares", Fare.class);
+  private static final Channels<Seat> SEATS = Channels.named("stalls", Seat.class);
+  private static final Channels<Balance> BALANCES = Channels.named("balances", Balance.class);
+  private static final Channels<Words> GATES = Channels.named("gates", Words.class).asStock();
   private static final Channels<Words> WORDS = Channels.named("words", Words.class);
   private static final Operation<Words, Words> SAY =
       Operation.of(SERVICE, "say", Words.class).keyed();
@@ -90,19 +168,40 @@ public final class Dialogues {
   @Workflow
   public static Minutes dialogue(Flow flow, Script script) {
     var began = flow.now();
-    var fare = flow.read(FARES.at(script.key()));
+    var fares = FARES.at(script.key());
+    var first = script.use().peeks() ? flow.peek(fares).orElseThrow() : flow.read(fares);
+    int seat = script.takesASeat() ? flow.take(SEATS.at(script.key())).number() : UNUSED;
     // While this is blocked, each new fare is noticed at once.
-    flow.spawn(branch -> branch.read(WORDS.at(script.key())));
+    flow.spawn(branch -> branch.read(GATES.at(script.key())));
 
     var topics =
-        flow.forkEach(script.topics(), (branch, it) -> new Speaker(branch, it, began).talk(fare))
+        flow.forkEach(script.topics(), (branch, it) -> new Speaker(branch, it, began).talk(first))
             .join();
     flow.call(SAY.question(), new Words(DONE));
-    flow.read(WORDS.at(script.key()));
+    var fare = first;
+    var confirmation = "";
+    while (script.use() == Use.PINNED && flow.tryRead(fares.exactly(fare)).isEmpty()) {
+      fare = flow.peek(fares).orElseThrow();
+      flow.call(SAY, new Words(CONFIRM + fare.version()));
+      confirmation = flow.receive(CONFIRMATIONS).body().text();
+    }
+    int balance = script.debits() ? debit(flow, script) : UNUSED;
+
+    flow.read(GATES.at(script.key()));
     for (var topic : script.topics()) {
       flow.takeAll(WORDS.at(topic.key())); // A spare reply would undo a timeout.
     }
-    return new Minutes(fare, topics);
+    if (script.use() == Use.CHECKED && fare.version() >= FIRST_DEAR_FARE) {
+      throw flow.abort(TOO_DEAR);
+    }
+    boolean returnsFare = script.use() != Use.IGNORED && script.use() != Use.CHECKED;
+    return new Minutes(returnsFare ? fare.version() : UNUSED, seat, balance, topics, confirmation);
+  }
+
+  private static int debit(Flow flow, Script script) {
+    int cents = flow.take(BALANCES.at(script.key())).cents();
+    flow.put(BALANCES.at(script.key()), new Balance(cents - 1));
+    return cents;
   }
 
   private record Speaker(Flow flow, Topic topic, Instant began) {
@@ -121,16 +220,17 @@ public final class Dialogues {
         var request =
             step.name() + (step.change() == Change.REWORDED ? " at " + fare.version() : "");
         var heard = step.manner() == Manner.ORDER ? order(step, request) : ask(step, request);
+        boolean isReply = step.manner().getsReplies() && !heard.text().equals(NOTHING);
+        exchanges.add(new Exchange(request, heard, isReply ? flow.now().toEpochMilli() : 0));
         if (step.tells()) {
-          say(step, request + HEARD + heard);
+          say(step, request + HEARD + heard.text());
         }
-        exchanges.add(new Exchange(request, heard));
       }
       return exchanges;
     }
 
-    private String ask(Step step, String request) {
-      say(step, request);
+    private Heard ask(Step step, String request) {
+      var answer = say(step, request);
       var time = Duration.ofMillis(step.millis());
       return switch (step.manner()) {
         case TIMED -> listen(time);
@@ -148,22 +248,24 @@ public final class Dialogues {
           var sleeper = flow.fork(_ -> sleep(time));
           var matched = flow.await(sleeper.ended().or(replies()));
           sleeper.cancel();
-          yield textOf(matched);
+          yield heardIn(matched);
         }
         case RELAY, RACE -> {
           var other =
               flow.fork(_ -> step.manner() == Manner.RELAY ? listen() : say(step, request + "?"));
-          var heard = flow.await(other.ended(), time).isPresent() ? other.join() : NOTHING;
+          var heard =
+              flow.await(other.ended(), time).isPresent() ? other.join() : Heard.of(NOTHING);
           other.cancel();
           yield heard;
         }
+        case POSTED -> answer;
         case SLEEP, ORDER -> sleep(time);
       };
     }
 
-    private String poll(Manner manner, Duration time) {
-      var heard = NOTHING;
-      for (int i = 0; heard.equals(NOTHING); i++) {
+    private Heard poll(Manner manner, Duration time) {
+      var heard = Heard.of(NOTHING);
+      for (int i = 0; heard.text().equals(NOTHING); i++) {
         if (i == 4 || (manner == Manner.POLLING_UNTIL && flow.now().isAfter(began.plus(time)))) {
           break;
         }
@@ -172,7 +274,7 @@ public final class Dialogues {
       return heard;
     }
 
-    private String order(Step step, String request) {
+    private Heard order(Step step, String request) {
       var runners =
           flow.forkEach(
               RUNNERS,
@@ -184,24 +286,24 @@ public final class Dialogues {
                 return runner;
               });
       say(step, request);
-      return String.join(",", runners.first(RUNNERS.size()));
+      return Heard.of(String.join(",", runners.first(RUNNERS.size())));
     }
 
-    private String say(Step step, String text) {
-      return flow.call(step.byDeeds() ? SAY : SAY.question(), new Words(text)).text();
+    private Heard say(Step step, String text) {
+      return Heard.of(flow.call(step.byDeeds() ? SAY : SAY.question(), new Words(text)).text());
     }
 
-    private String sleep(Duration time) {
+    private Heard sleep(Duration time) {
       flow.sleep(time);
-      return NOTHING;
+      return Heard.of(NOTHING);
     }
 
-    private String listen() {
-      return textOf(flow.await(replies()));
+    private Heard listen() {
+      return heardIn(flow.await(replies()));
     }
 
-    private String listen(Duration time) {
-      return flow.await(replies(), time).map(this::textOf).orElse(NOTHING);
+    private Heard listen(Duration time) {
+      return flow.await(replies(), time).map(this::heardIn).orElse(Heard.of(NOTHING));
     }
 
     private Match replies() {
@@ -213,13 +315,17 @@ public final class Dialogues {
       return topic.source() == Source.MAILBOX ? mailbox : channel;
     }
 
-    private String textOf(Matched matched) {
+    private Heard heardIn(Matched matched) {
       var channel = WORDS.at(topic.key()).take();
       var mailbox = MAILBOXES.get(topic.number()).next();
       if (matched.has(channel)) {
-        return matched.get(channel).text();
+        return Heard.of(matched.get(channel).text());
       }
-      return matched.has(mailbox) ? matched.get(mailbox).body().text() : NOTHING;
+      if (!matched.has(mailbox)) {
+        return Heard.of(NOTHING);
+      }
+      var message = matched.get(mailbox);
+      return new Heard(message.body().text(), message.id(), message.receivedAt().toEpochMilli());
     }
   }
 }

@@ -21,7 +21,7 @@ public final class Dossiers {
 
   public static final int ATTEMPTS = 2;
 
-  private static final Channels<Desk> DESKS = Channels.named("desks", Desk.class);
+  private static final Channels<Desk> DESKS = Channels.named("desks", Desk.class).asStock();
   private static final Operation<Paper, Done> REVIEW =
       Operation.of("registry", "review", Done.class).keyed().question();
   private static final Operation<Paper, Done> LODGE =

@@ -128,7 +128,7 @@ public final class Improvisations {
   /** What the listener says after its last wait. No copy can be spare before that. */
   public static final String DONE = "done=0";
 
-  private static final Channels<Cue> CUES = Channels.named("cues", Cue.class);
+  private static final Channels<Cue> CUES = Channels.named("cues", Cue.class).asStock();
   private static final Channels<Signal> SIGNALS = Channels.named("signals", Signal.class);
 
   private static final Operation<Oracle.Question, Answer> DO_ONCE =

@@ -43,7 +43,8 @@ public final class Tenants {
   @Workflow
   public static Bill bill(Flow flow, Invoice invoice) {
     long draw = flow.random(Integer.MAX_VALUE);
-    var tariff = flow.read(Channels.named("tariffs", Tariff.class).at(""));
+    var tariffs = Channels.named("tariffs", Tariff.class).at("");
+    var _ = flow.read(tariffs); // A new tariff turns this false, and makes no difference here.
     var paid = flow.call(PAY, invoice);
     var bins = Channels.named("bins", Bin.class).in(DEPOT);
     if (invoice.number() % 2 == 0) {
@@ -53,6 +54,7 @@ public final class Tenants {
     }
     var approval = flow.receive(APPROVALS);
     flow.reply(approval, new Ack(draw));
+    var tariff = flow.read(tariffs);
     flow.atCommit(BOOK, tariff);
     var bill = new Bill(flow.id(), tariff, paid.team(), approval.body().team(), draw);
     flow.put(Channels.named("bills", Bill.class).at(flow.id()), bill);

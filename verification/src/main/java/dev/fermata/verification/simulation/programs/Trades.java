@@ -27,7 +27,8 @@ public final class Trades {
    */
   public record Traded(long from, List<String> refs, List<String> voters) {}
 
-  private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
+  private static final Channels<Counter> COUNTERS =
+      Channels.named("counters", Counter.class).asStock();
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Operation<Terms, Yes> HOLD =
