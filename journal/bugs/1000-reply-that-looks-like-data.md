@@ -1,4 +1,4 @@
-# 1000: A reply that looks like data can change its question (open)
+# 1000: A reply that looks like data can change its question (fixed)
 
 **Found by.** The model of the [transcript](../transcript.md), in 76 of 3,102 changed programs.
 
@@ -25,6 +25,8 @@ That passed this bug's test. But about 20 existing cases failed, most of them in
 It was left out because no time remained to judge each of those pauses and replace those tests, and not because it was shown to be wrong.
 A second model found the argument sound, and that it does not excuse the bug: where two histories look the same, a pause is right.
 
-**Test.** `OpenRewindBugsTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues do not change their questions on such a channel.
+**Fix.** Any tuple that is put after the workflow has said something is a reply, unless the program declares its channel with `asStock()`. Nothing is guessed from the workflow's id. [The model](../judging-rewinds.md) has 378 stolen replies with the guess, and none without it.
+
+**Test.** `AmbiguousRepliesTest.aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion`. The simulation's dialogues now change their questions on such a channel too.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -1,4 +1,4 @@
-# 1001: Harmless rewinds paused workflows (partly open)
+# 1001: Harmless rewinds paused workflows (fixed)
 
 **Found by.** The project's own tests, which expected those pauses.
 
@@ -13,6 +13,8 @@
 **Why the pause is right there.** The new price came after `due`. A run that reads it must then get a time after `due`, or it is 1360 again. So it does not enter the loop, and cannot take the reply.
 It can commit "none" to a buyer who replied in time, or stop. Its waits have changed, so this is no harmless rewind. The argument does not cover a price that came before `due`, if that is noticed later, or if the restarted polls run past it. Those pauses are needless, and the test shows the second.
 
-**Test.** `OpenRewindBugsTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`. In the simulation, a dialogue with such a loop may pause.
+**What ended it.** A replay now has the clock readings that the run really had, and it stands if it says and commits the same. So the loop keeps its reply, and pauses only if the new price reaches its commit.
+
+**Test.** `AmbiguousRepliesTest.aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed`.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

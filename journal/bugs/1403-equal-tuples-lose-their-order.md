@@ -1,4 +1,4 @@
-# 1403: Three equal tuples lose their order (open)
+# 1403: Three equal tuples lose their order (fixed)
 
 **Found by.** The project, when it built [the order of arrival](../order-of-arrival.md).
 
@@ -8,4 +8,6 @@
 
 **A fix.** None has been built. A position for each put would let a row of stock grow without bound, and any bound leaves the same bug at a higher count.
 
-**Test.** `OpenRewindBugsTest.threeEqualTuplesKeepTheirOrder`.
+**What ended it.** Such a tuple came between its row's first and last put. If a rival input came in that span, the workflow is paused, since nothing shows which was first. Stock promises no order, and is exempt.
+
+**Test.** The two tests of three equal tuples in `AmbiguousRepliesTest`.

@@ -14,6 +14,6 @@ After ten rewinds in vain its status says `starving`, and an alert fires ([starv
 That is enough to be seen: `FermataWorkflowsStarve` has no delay, and fires at each further rewind, however far apart those are. Nor can it ask for ever.
 A new deed is a conflict, a run may have 5,000 prepares in all, and after 16 evictions [its next question pauses it](1002-forgotten-question.md).
 
-**Test.** `OpenRewindBugsTest.aWorkflowThatSleepsAfterAChangingPriceEnds`. The simulation's cues stop changing, so it cannot see this.
+**Test.** `AmbiguousRepliesTest.aWorkflowThatSleepsAfterAChangingPriceEnds`. The simulation's cues stop changing, so it cannot see this.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

@@ -9,6 +9,7 @@ import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.messages.Switchboard.End;
 import dev.fermata.testkit.messages.Switchboard.Line;
+import dev.fermata.testkit.messages.Switchboard.Price;
 import dev.fermata.testkit.messages.Switchboard.Script;
 import dev.fermata.testkit.messages.Switchboard.Step;
 import dev.fermata.testkit.messages.Switchboard.Taking;
@@ -22,15 +23,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Small random programs that listen in every way, and are rewound to their start. */
+/** Small random programs that listen in every way, while the price that they have read changes. */
 class RandomListenersTest {
   private static final int TICKS = 12;
   private static final Duration TICK = Duration.ofMinutes(5);
   private static final int NEVER = -1;
+
+  private static final Price FIRST_PRICE = new Price("old", 0);
+  private static final UnaryOperator<Price> REPRINT = it -> new Price(it.text(), it.edition() + 1);
+  private static final UnaryOperator<Price> RAISE = _ -> new Price("new", 0);
 
   /** Its bugs have taken up to 180 seeds to show. Outside CI, few enough to wait for. */
   private static final int SEEDS = System.getenv("CI") != null ? 180 : 12;
@@ -44,39 +50,48 @@ class RandomListenersTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aRewindAtTheEndGivesEachMessageToTheSameWait(int seed) {
+  void aChangeAtTheEndGivesEachMessageToTheSameWait(int seed) {
     var script = script(seed, false);
+    var undisturbed = new Trial(seed, script, REPRINT, NEVER).takings();
 
-    assertThat(new Trial(seed, script, TICKS).takings())
+    assertThat(new Trial(seed, script, REPRINT, TICKS).takings())
         .as("%s", script)
-        .isEqualTo(new Trial(seed, script, NEVER).takings());
+        .isEqualTo(undisturbed);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aRewindThatChangesNothingPausesNothing(int seed) {
+  void aChangeThatMakesNoDifferencePausesNothing(int seed) {
     var script = script(seed, false);
-    var trial = new Trial(seed, script, seed % TICKS);
 
-    assertThat(trial.takings())
-        .as("%s", script)
-        .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+    new Trial(seed, script, REPRINT, seed % TICKS).assertNoMessageGoesToAnEarlierWait();
+  }
+
+  /** The program always ends on a message, and commits its price. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aNewPriceAtTheEndPausesAndTheOldOneRepairsThat(int seed) {
+    var script = script(seed, true);
+    var trial = new Trial(seed, script, RAISE, TICKS);
+    assertThat(trial.run.paused().getReason()).as("%s", script).isEqualTo("conflict");
+    assertThat(trial.books.confirmed()).isEmpty();
+
+    trial.changeThePrice(_ -> FIRST_PRICE);
+    trial.run.resume();
+
+    trial.assertNoMessageGoesToAnEarlierWait();
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void withOtherWaitsAReplyStillGoesToNoneThatHadTimedOut(int seed) {
     var script = script(seed, true);
-    var served = new Trial(seed, script, NEVER).takings().stream().map(Taking::step).toList();
-    var trial = new Trial(seed, script, TICKS);
+    var trial = new Trial(seed, script, RAISE, seed % 3);
 
     if (trial.run.status().hasPaused()) {
       assertThat(trial.run.paused().getReason()).isEqualTo("conflict");
     } else {
-      assertThat(trial.takings())
-          .as("%s", script)
-          .filteredOn(it -> !served.contains(it.step()) && !it.step().endsWith("old"))
-          .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+      trial.assertNoMessageGoesToAnEarlierWait();
     }
   }
 
@@ -86,13 +101,11 @@ class RandomListenersTest {
 
   @ParameterizedTest
   @MethodSource("seedsOfSeveralRewinds")
-  void severalRewindsAmongMigrationsPauseNothing(int seed) {
+  void severalChangesAmongMigrationsPauseNothing(int seed) {
     var script = script(seed, false);
-    var trial = new Trial(seed, script, tick -> tick % 3 == seed % 3, true);
 
-    assertThat(trial.takings())
-        .as("%s", script)
-        .noneMatch(it -> anyFollows(trial.callsBefore.get(it.message()), it.step()));
+    new Trial(seed, script, REPRINT, tick -> tick % 3 == seed % 3, true)
+        .assertNoMessageGoesToAnEarlierWait();
   }
 
   /** Whether one of these calls is a later step of the same line. */
@@ -124,23 +137,28 @@ class RandomListenersTest {
   /** One workflow, with the messages and answers that the seed decides. */
   private static final class Trial {
     final Run run;
-    final Map<String, List<Text>> callsBefore = new HashMap<>();
+    final Stub<Text, Text> books;
 
+    private final Map<String, List<Text>> callsBefore = new HashMap<>();
     private final Script script;
     private final TestCluster cluster;
-    private final Stub<Text, Text> books;
     private final Stub<End, End> office;
     private final Stub<Text, Text> bank;
     private final Map<String, Sent<Text>> sent = new HashMap<>();
     private final Map<String, String> replies = new HashMap<>();
-    private Text price = new Text("old");
+    private Price price = FIRST_PRICE;
     private int migrations;
 
-    Trial(int seed, Script script, int newPriceAt) {
-      this(seed, script, tick -> tick == newPriceAt, false);
+    Trial(int seed, Script script, UnaryOperator<Price> change, int changesAt) {
+      this(seed, script, change, tick -> tick == changesAt, false);
     }
 
-    Trial(int seed, Script script, IntPredicate hasANewPrice, boolean migrates) {
+    Trial(
+        int seed,
+        Script script,
+        UnaryOperator<Price> change,
+        IntPredicate changesAt,
+        boolean migrates) {
       this.script = script;
       cluster =
           seed % 2 == 0
@@ -179,11 +197,8 @@ class RandomListenersTest {
               Switchboard.class, migrations++ % 2 == 0 ? Listeners.class : Switchboard.class);
           run.migrate();
         }
-        if (hasANewPrice.test(tick)) {
-          var old = price;
-          price = new Text(old.text().equals("old") ? "new" : old.text() + "er");
-          cluster.put(Switchboard.PRICES, price);
-          cluster.take(Switchboard.PRICES, old, 1);
+        if (changesAt.test(tick)) {
+          changeThePrice(change);
         }
       }
       sent.values().removeIf(it -> !it.isAnswered());
@@ -196,6 +211,19 @@ class RandomListenersTest {
       assertThat(gate.requests()).doesNotHaveDuplicates();
     }
 
+    void changeThePrice(UnaryOperator<Price> change) {
+      var old = price;
+      price = change.apply(old);
+      cluster.put(Switchboard.PRICES, price);
+      cluster.take(Switchboard.PRICES, old, 1);
+    }
+
+    void assertNoMessageGoesToAnEarlierWait() {
+      assertThat(takings())
+          .as("%s", script)
+          .noneMatch(it -> anyFollows(callsBefore.get(it.message()), it.step()));
+    }
+
     /** Fails unless the workflow commits as its replies and prepares have promised. */
     List<Taking> takings() {
       assertThat(run.status().getPaused().getDetail()).as("%s", script).isEmpty();
@@ -205,12 +233,13 @@ class RandomListenersTest {
       assertThat(takings).extracting(Taking::message).containsAll(replies.keySet());
       assertThat(takings)
           .allMatch(it -> replies.getOrDefault(it.message(), it.step()).equals(it.step()));
-      assertThat(books.confirmed()).containsExactly(price);
+      assertThat(books.confirmed()).containsExactly(new Text(price.text()));
       assertThat(books.prepared()).isEmpty();
       assertThat(office.requests())
           .containsExactly(new End("committed", Map.of("price", List.of(price.text()))));
       cluster.find("filing").committed();
-      assertThat(cluster.readAll(Switchboard.FILED)).containsExactly(new Copies<>(price, 1));
+      assertThat(cluster.readAll(Switchboard.FILED))
+          .containsExactly(new Copies<>(new Text(price.text()), 1));
       return takings;
     }
   }

@@ -19,6 +19,9 @@ import java.util.Optional;
 final class Switchboard {
   record Text(String text) {}
 
+  /** The program makes no use of the edition. */
+  record Price(String text, int edition) {}
+
   enum Verb {
     SLEEP,
     DEED,
@@ -50,7 +53,7 @@ final class Switchboard {
   static final Mailbox<Text, Text> LEFT = Mailbox.of("left", Text.class, Text.class);
   static final Mailbox<Text, Text> RIGHT = Mailbox.of("right", Text.class, Text.class);
   static final Mailbox<Text, Text> BELL = Mailbox.of("bell", Text.class, Text.class);
-  static final Channel<Text> PRICES = Channels.named("prices", Text.class).at("");
+  static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("");
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class);
   static final Operation<Text, Text> GATE = Operation.of("gate", "pass", Text.class);
   static final Operation<Text, Text> HOLD = Operation.of("bank", "hold", Text.class).prepares();

@@ -10,14 +10,26 @@ import dev.fermata.api.Matched;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** Reads a price, and then holds a conversation in each of its branches, as a script says. */
+/** Looks at a price, and then holds a conversation in each of its branches, as a script says. */
 final class Conversations {
   record Text(String text) {}
 
   record Price(int version) {}
+
+  /** What the program does with the price, apart from its steps. */
+  enum Use {
+    /** Reads it, and commits nothing that depends on it. */
+    IGNORED,
+    /** Reads it, and returns it. */
+    BOUGHT,
+    /** Peeks at it, and returns what it saw. */
+    PEEKED
+  }
 
   enum Verb {
     SLEEP,
@@ -71,9 +83,14 @@ final class Conversations {
 
   record Line(int number, Source source, List<Step> steps) {}
 
-  record Script(List<Line> lines, boolean commitsThePrice) {}
+  record Script(Use use, List<Line> lines) {}
 
-  record Heard(Price price, List<List<String>> lines) {}
+  /**
+   * @param minute when the step ended by the workflow's clock, counted from its start
+   */
+  record Said(String text, long minute) {}
+
+  record Heard(Optional<Price> price, List<List<Said>> lines) {}
 
   static final String NONE = "none";
   static final int POLLS = 3;
@@ -83,7 +100,7 @@ final class Conversations {
           Mailbox.of("second", Text.class, Text.class),
           Mailbox.of("third", Text.class, Text.class));
   static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("");
-  static final Channel<Text> STOCK = Channels.named("stock", Text.class).at("");
+  static final Channel<Text> STOCK = Channels.named("stock", Text.class).asStock().at("");
   static final Channels<Text> REPLIES = Channels.named("replies", Text.class);
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class).keyed();
   static final Operation<Text, Text> QUOTE = Operation.of("shop", "quote", Text.class).keyed();
@@ -93,13 +110,15 @@ final class Conversations {
 
   @Workflow
   static Heard converse(Flow flow, Script script) {
-    var price = flow.read(PRICES);
+    var began = flow.now();
+    var price = script.use() == Use.PEEKED ? flow.peek(PRICES).orElseThrow() : flow.read(PRICES);
     // A blocked match has each new price noticed at once.
-    var watcher = flow.spawn(branch -> branch.read(REPLIES.at("never")));
-    var heard = flow.forkEach(script.lines(), (branch, line) -> talk(branch, line, price)).join();
+    var watcher = flow.spawn(branch -> branch.read(REPLIES.asStock().at("never")));
+    var heard =
+        flow.forkEach(script.lines(), (branch, line) -> talk(branch, line, price, began)).join();
     flow.call(GATE, new Text(""));
     watcher.cancel();
-    return new Heard(script.commitsThePrice() ? price : new Price(-1), heard);
+    return new Heard(script.use() == Use.IGNORED ? Optional.empty() : Optional.of(price), heard);
   }
 
   static Channel<Text> channelOf(Line line, String workflow) {
@@ -107,12 +126,13 @@ final class Conversations {
         (line.source() == Source.COMMON_CHANNEL ? "" : workflow) + "/" + line.number());
   }
 
-  private static List<String> talk(Flow flow, Line line, Price price) {
-    var heard = new ArrayList<String>();
+  private static List<Said> talk(Flow flow, Line line, Price price, Instant began) {
+    var heard = new ArrayList<Said>();
     for (var step : line.steps()) {
       if (step.isPlayedAt(price)) {
-        heard.add(perform(flow, line, step, new Text(step.requestAt(price))));
-        if (heard.getLast().equals(NONE) && step.complains()) {
+        var text = perform(flow, line, step, new Text(step.requestAt(price)));
+        heard.add(new Said(text, Duration.between(began, flow.now()).toMinutes()));
+        if (text.equals(NONE) && step.complains()) {
           flow.call(MAIL, new Text("silent " + step.requestAt(price)));
         }
       }

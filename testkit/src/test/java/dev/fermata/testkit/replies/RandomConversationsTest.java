@@ -10,13 +10,16 @@ import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Conversations.Heard;
 import dev.fermata.testkit.replies.Conversations.Line;
 import dev.fermata.testkit.replies.Conversations.Price;
+import dev.fermata.testkit.replies.Conversations.Said;
 import dev.fermata.testkit.replies.Conversations.Script;
 import dev.fermata.testkit.replies.Conversations.Source;
 import dev.fermata.testkit.replies.Conversations.Step;
 import dev.fermata.testkit.replies.Conversations.Text;
+import dev.fermata.testkit.replies.Conversations.Use;
 import dev.fermata.testkit.replies.Conversations.Verb;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +29,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random conversations, among rewinds, failovers and migrations. The outside replies to a request
- * in time or never, so the test knows what each wait must get, whenever the rewinds come.
+ * Random conversations, among changes of a price, failovers and migrations. The outside replies to
+ * a request in time or never, so the test knows what each wait must get, and when, whenever the
+ * price changes.
  */
 class RandomConversationsTest {
   private static final int BUSY_MINUTES = 30;
   private static final int MAX_MINUTES = 500;
+  private static final Price FIRST_PRICE = new Price(0);
 
   /** What the outside does about a step. It never replies if the delay is negative. */
   private record Habit(Line line, Step step, int delay, String word) {}
@@ -39,15 +44,17 @@ class RandomConversationsTest {
   private final Map<String, Habit> habits = new LinkedHashMap<>();
   private final Map<String, Integer> dueReplies = new LinkedHashMap<>();
   private final Map<String, Stub<Text, Text>.Held> openQuotes = new LinkedHashMap<>();
+  private final Map<String, Integer> repliedAt = new HashMap<>();
   private final List<String> story = new ArrayList<>();
   private SplittableRandom random;
   private TestCluster cluster;
   private Stub<Text, Text> mail;
   private Stub<Text, Text> shop;
   private Run run;
-  private Price price = new Price(0);
+  private Price price = FIRST_PRICE;
   private int pricedAt;
-  private boolean hasReplied;
+  private boolean hasHadAReply;
+  private boolean hasChangedAfterAReply;
   private int now;
   private int mails;
   private int quotes;
@@ -60,26 +67,66 @@ class RandomConversationsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void rewindsThatChangeNoCallOrWaitAreInvisible(int seed) {
-    var script = play(seed, false);
+  void aChangeThatMakesNoDifferencePausesNothingAndFalsifiesNoTime(int seed) {
+    var script = play(seed, Use.IGNORED, false);
 
-    assertThat(run.status().getPaused().getDetail()).as("%s", story).isEmpty();
-    assertEachWaitHasItsOwnReply(script);
+    assertIsNotPaused();
+    assertEachWaitHasItsOwnReply(script, price);
+    assertEachReplyHasItsTime(script, price);
+    if (!hasHadAReply) {
+      assertNoTimerIsEarly(script);
+    }
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void whateverRewindsChangeNoReplyAnswersAnotherQuestion(int seed) {
-    var script = play(seed, true);
+  void aPriceThatChangesAfterAReplyIsBoughtOnlyOnceAnOperatorAcceptsIt(int seed) {
+    var script = play(seed, Use.BOUGHT, false);
+
+    if (run.status().hasPaused()) {
+      assertThat(run.paused().getReason()).as("%s", story).isEqualTo("conflict");
+      assertThat(hasHadAReply).as("a pause needs a reply: %s", story).isTrue();
+      run.accept();
+    } else {
+      assertThat(hasChangedAfterAReply).as("it bought on an earlier yes: %s", story).isFalse();
+      assertNoTimerIsEarly(script);
+    }
+    assertThat(run.result(Heard.class).price()).contains(price);
+    assertEachWaitHasItsOwnReply(script, price);
+    assertEachReplyHasItsTime(script, price);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverThePriceChangesNoReplyAnswersAnotherQuestion(int seed) {
+    var script = play(seed, seed % 2 == 0 ? Use.IGNORED : Use.BOUGHT, true);
 
     if (run.status().hasPaused()) {
       assertThat(run.paused().getReason()).as("%s", story).isEqualTo("conflict");
     } else {
-      assertEachWaitHasItsOwnReply(script);
+      assertEachWaitHasItsOwnReply(script, price);
+      if (script.use() == Use.BOUGHT) {
+        assertThat(run.result(Heard.class).price()).contains(price);
+        assertThat(hasChangedAfterAReply).as("it bought on an earlier yes: %s", story).isFalse();
+      }
+      if (script.use() == Use.BOUGHT || !hasHadAReply) {
+        assertNoTimerIsEarly(script);
+      }
     }
   }
 
-  private Script play(int seed, boolean varies) {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPeekBindsNothing(int seed) {
+    var script = play(seed, Use.PEEKED, true);
+
+    assertIsNotPaused();
+    assertThat(run.result(Heard.class).price()).contains(FIRST_PRICE);
+    assertEachWaitHasItsOwnReply(script, FIRST_PRICE);
+    assertEachReplyHasItsTime(script, FIRST_PRICE);
+  }
+
+  private Script play(int seed, Use use, boolean varies) {
     random = new SplittableRandom(seed);
     cluster =
         seed % 3 == 0
@@ -90,9 +137,10 @@ class RandomConversationsTest {
     var gate = cluster.stub(Conversations.GATE, Text.class);
     cluster.put(PRICES, price);
     cluster.put(Conversations.STOCK, new Text("unit"), 100);
-    var script = script(varies);
+    var script = script(use, varies);
     story.add("seed " + seed + ": " + script);
     run = cluster.start("converse", script);
+    cluster.skip(Duration.ofSeconds(1));
 
     boolean isOpen = false;
     while (run.isRunning() && !run.status().hasPaused()) {
@@ -122,26 +170,60 @@ class RandomConversationsTest {
     return script;
   }
 
-  private void assertEachWaitHasItsOwnReply(Script script) {
+  private void assertIsNotPaused() {
+    assertThat(run.status().getPaused().getDetail()).as("%s", story).isEmpty();
+  }
+
+  private void assertEachWaitHasItsOwnReply(Script script, Price used) {
     var heard = run.result(Heard.class);
-    if (script.commitsThePrice()) {
-      assertThat(heard.price()).isEqualTo(price);
-    }
     for (var line : script.lines()) {
-      var expected = new ArrayList<String>();
-      int waited = 0;
-      for (var step : line.steps().stream().filter(it -> it.isPlayedAt(price)).toList()) {
-        var request = step.requestAt(price);
-        boolean listens = step.verb().asks() || step.verb() == Verb.RACE;
-        boolean timesOut = listens && habitFor(request).delay() < 0;
-        expected.add(!listens ? "" : timesOut ? NONE : replyTo(request));
-        waited += timesOut || step.verb() == Verb.SLEEP ? step.minutes() : 0;
-      }
-      assertThat(heard.lines().get(line.number())).as("%s", story).isEqualTo(expected);
-      // Once a reply has come, a replay keeps the timers that the run has had.
-      int since = hasReplied ? 0 : pricedAt;
-      assertThat(now).as("no timer is early: %s", story).isGreaterThanOrEqualTo(since + waited);
+      var expected =
+          stepsOf(line, used).stream()
+              .map(it -> !listens(it) ? "" : timesOut(it) ? NONE : replyTo(it.requestAt(used)));
+      assertThat(heard.lines().get(line.number()))
+          .as("%s", story)
+          .extracting(Said::text)
+          .isEqualTo(expected.toList());
     }
+  }
+
+  /** Each turn of the test takes a little more than its minute. */
+  private void assertEachReplyHasItsTime(Script script, Price used) {
+    var heard = run.result(Heard.class);
+    for (var line : script.lines()) {
+      var steps = stepsOf(line, used);
+      for (int i = 0; i < steps.size(); i++) {
+        if (steps.get(i).verb().asks() && !timesOut(steps.get(i))) {
+          long minute = repliedAt.get(steps.get(i).requestAt(used));
+          assertThat(heard.lines().get(line.number()).get(i).minute())
+              .as("the time of %s in %s", steps.get(i).name(), story)
+              .isBetween(minute, minute + 1);
+        }
+      }
+    }
+  }
+
+  private void assertNoTimerIsEarly(Script script) {
+    for (var line : script.lines()) {
+      int waited =
+          stepsOf(line, price).stream()
+              .filter(it -> timesOut(it) || it.verb() == Verb.SLEEP)
+              .mapToInt(Step::minutes)
+              .sum();
+      assertThat(now).as("no timer is early: %s", story).isGreaterThanOrEqualTo(pricedAt + waited);
+    }
+  }
+
+  private static List<Step> stepsOf(Line line, Price used) {
+    return line.steps().stream().filter(it -> it.isPlayedAt(used)).toList();
+  }
+
+  private static boolean listens(Step step) {
+    return step.verb().asks() || step.verb() == Verb.RACE;
+  }
+
+  private boolean timesOut(Step step) {
+    return listens(step) && habitFor(step.name()).delay() < 0;
   }
 
   private void disturb() {
@@ -165,6 +247,7 @@ class RandomConversationsTest {
     var old = price;
     price = new Price(old.version() + 1);
     pricedAt = now;
+    hasChangedAfterAReply |= hasHadAReply;
     story.add(now + ": " + price);
     cluster.put(PRICES, price);
     cluster.take(PRICES, old, 1);
@@ -206,9 +289,11 @@ class RandomConversationsTest {
 
   private void reply(String request) {
     story.add(now + ": reply to " + request);
-    hasReplied |= !openQuotes.containsKey(request);
     var line = habitFor(request).line();
     var text = new Text(replyTo(request));
+    repliedAt.put(request, now);
+    // An answer to a question belongs to its request, and is no reply.
+    hasHadAReply |= !openQuotes.containsKey(request) || habitFor(request).step().isDeed();
     if (openQuotes.containsKey(request)) {
       openQuotes.get(request).answer(text);
     } else if (line.source() == Source.MAILBOX
@@ -229,14 +314,14 @@ class RandomConversationsTest {
   }
 
   /** If the price changes nothing, many replies are equal. Otherwise each names its request. */
-  private Script script(boolean varies) {
+  private Script script(Use use, boolean varies) {
     var lines = new ArrayList<Line>();
     for (int number = 0, count = random.nextInt(1, 4); number < count; number++) {
       var steps = new ArrayList<Step>();
       for (int i = 0, length = random.nextInt(1, 6); i < length; i++) {
         steps.add(step(number + "." + i, varies && random.nextInt(4) == 0));
       }
-      var source = Source.values()[random.nextInt(Source.values().length - (varies ? 1 : 0))];
+      var source = Source.values()[random.nextInt(Source.values().length)];
       var line = new Line(number, source, steps);
       lines.add(line);
       for (var step : steps) {
@@ -245,7 +330,7 @@ class RandomConversationsTest {
         habits.put(step.name(), new Habit(line, step, delay, word));
       }
     }
-    return new Script(lines, varies);
+    return new Script(use, lines);
   }
 
   private Step step(String name, boolean varies) {

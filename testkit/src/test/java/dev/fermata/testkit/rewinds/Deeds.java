@@ -20,9 +20,10 @@ final class Deeds {
       Operation.of("bank", "find", Text.class).method("GET");
   static final Channels<Text> NOTES = Channels.named("notes", Text.class);
   static final Channel<Text> LOT = NOTES.at("lot");
-  static final Channel<Text> GO = NOTES.at("go");
-  static final Channel<Text> SEATS = NOTES.at("seats");
+  static final Channel<Text> GO = NOTES.asStock().at("go");
+  static final Channel<Text> SEATS = NOTES.asStock().at("seats");
   static final Operation<Text, Text> PAY = Operation.of("bank", "pay", Text.class);
+  static final Operation<Text, Text> MAY = Operation.of("bank", "may", Text.class).question();
 
   private Deeds() {}
 
@@ -45,7 +46,7 @@ final class Deeds {
   @Workflow
   static void finds(Flow flow, Text how) {
     var search = new Search(flow.read(LOT).text());
-    flow.call(how.text().equals("deed") ? FIND.<Search>deed() : FIND, search);
+    flow.call(how.text().equals("deed") ? FIND.<Search>deed().keyed() : FIND, search);
     flow.take(GO);
   }
 
@@ -106,7 +107,7 @@ final class Deeds {
   @Workflow
   static void stamps(Flow flow, Text when) {
     var before = flow.fork(Flow::now);
-    flow.read(LOT);
+    flow.label("lot", flow.read(LOT).text()); // So a new lot needs a retry.
     var time = when.text().equals("before") ? before.join() : flow.now();
     flow.call(PAY, new Text(time + " " + flow.random(1_000_000)));
     flow.take(GO);
@@ -149,7 +150,7 @@ final class Deeds {
   @Workflow
   static String holdsSeats(Flow flow, Text buyer) {
     flow.read(LOT);
-    flow.call(PAY.question(), new Text("may " + buyer.text() + " at " + flow.read(LOT).text()));
+    flow.call(MAY, new Text("may " + buyer.text() + " at " + flow.read(LOT).text()));
     var seats = flow.take(SEATS).text() + flow.take(SEATS).text();
     flow.call(PAY, new Text(seats));
     flow.read(GO);

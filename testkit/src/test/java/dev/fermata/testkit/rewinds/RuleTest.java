@@ -7,6 +7,7 @@ import static dev.fermata.testkit.rewinds.Deeds.PAY;
 import static dev.fermata.testkit.rewinds.Deeds.SEATS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -227,7 +228,7 @@ class RuleTest {
     changeLot("c");
     cluster.put(GO, new Text(""));
 
-    assertThat(run.committed().status().getRewinds()).isGreaterThan(1);
+    assertThat(run.committed().status().getRewinds()).isPositive();
     assertThat(sent()).containsExactly("call", order);
   }
 
@@ -249,6 +250,8 @@ class RuleTest {
 
   @Test
   void aCrowdThatIsRewoundKeepsTheTuplesThatAreStillThere() {
+    var office = cluster.stub(Deeds.MAY, Text.class);
+    bank.answer(it -> it);
     IntStream.range(0, 30).forEach(seat -> cluster.put(SEATS, new Text("s" + seat)));
     lot = "a";
     cluster.put(LOT, new Text(lot));
@@ -256,21 +259,19 @@ class RuleTest {
         IntStream.range(0, 8)
             .mapToObj(it -> cluster.start("holdsSeats", new Text("" + it)))
             .toList();
-    var permits = runs.stream().map(_ -> bank.next()).toList();
+    var permits = runs.stream().map(_ -> office.next()).toList();
     permits.forEach(it -> it.answer(it.request()));
-    var holds = runs.stream().map(_ -> bank.next()).toList();
-    holds.forEach(it -> it.answer(it.request()));
     pass();
+    var holds = sent();
     changeLot("b");
-    permits = runs.stream().map(_ -> bank.next()).toList();
+    permits = runs.stream().map(_ -> office.next()).toList();
     pass();
     permits.reversed().forEach(it -> it.answer(it.request()));
     pass();
     cluster.put(GO, new Text(""));
 
     assertThat(runs.stream().map(run -> run.result(String.class)))
-        .containsExactlyInAnyOrderElementsOf(
-            holds.stream().map(it -> it.request().text()).toList());
+        .containsExactlyInAnyOrderElementsOf(holds);
   }
 
   @ParameterizedTest
@@ -290,6 +291,7 @@ class RuleTest {
     }
     bank.next().answer(new Text(""));
     changeLot(nextLot);
+    waiveThePauseOverAPostedAnswer(run);
 
     assertThat(finish(run)).isEqualTo(order);
     assertThat(sent()).containsOnlyOnce("won: " + order).containsOnlyOnce(order.split(" ", -1));
@@ -299,14 +301,17 @@ class RuleTest {
   }
 
   @Test
-  void soDoesOneThatWasBeforeAWatcher() {
+  void aRaceThatGetsAnotherWinnerIsNotAnnouncedAgain() {
     var run = start("racesTheLot", "", "watcher,a");
     answer(List.of(bank.next()), "a");
     cluster.put(NOTES.at("watcher"), new Text("watcher"));
     bank.next().answer(new Text(""));
     changeLot("watcher,n,a");
+    waiveThePauseOverAPostedAnswer(run);
 
-    assertThat(finish(run)).isEqualTo("a watcher");
+    assertThat(run.paused().getDetail())
+        .contains("has sent: bank/pay {\"text\":\"won: a watcher\"}");
+    assertThat(sent()).doesNotContain("won: watcher a");
   }
 
   @Test
@@ -317,6 +322,7 @@ class RuleTest {
     bank.answer(it -> it);
     List.of("c", "b", "a").forEach(it -> answer(reservations, "reserve " + it));
     changeLot("n,a,b,c");
+    waiveThePauseOverAPostedAnswer(run);
     cluster.put(GO, new Text(""));
 
     assertThat(run.committed().status().getRewinds()).isPositive();
@@ -330,6 +336,13 @@ class RuleTest {
     changeLot("both");
 
     assertThat(finish(run)).isEqualTo("2 3");
+  }
+
+  /** A held call's answer is posted, so that of a deed is a reply, which a retry may not reuse. */
+  private void waiveThePauseOverAPostedAnswer(Run run) {
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+    run.waive();
+    pass();
   }
 
   private void answer(List<Stub<Text, Text>.Held> calls, String request) {

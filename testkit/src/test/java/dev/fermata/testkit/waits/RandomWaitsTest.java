@@ -71,7 +71,7 @@ class RandomWaitsTest {
       assertThat(run.status().getRewinds()).as("%s", story).isLessThan(100);
     }
 
-    assertThat(run.isRunning()).as("%s", story).isFalse();
+    assertThat(run.isRunning()).as("%s, then %s", story, run.status()).isFalse();
     assertThat(deeds.requests()).as("%s", story).doesNotHaveDuplicates();
     if (script.cancels() && run.ending().getReason().equals("entangled")) {
       return;

@@ -5,12 +5,13 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Programs that the rule of replies does not yet serve. */
+/** Programs whose replies are hard to tell from data, or to put in order. */
 final class Ambiguities {
   record Text(String text) {}
 
@@ -30,8 +31,8 @@ final class Ambiguities {
     flow.sleep(Duration.ofMinutes(2));
   }
 
-  /** A new price pauses it while its race is open. */
-  @Workflow
+  /** A new price or a failed mail pauses it while its race is open. */
+  @Workflow(pauseOnFailure = true)
   static String racesForTwoBids(Flow flow, Text unused) {
     var bidders =
         flow.forkEach(
@@ -41,7 +42,7 @@ final class Ambiguities {
               branch.take(REPLIES.at(name));
               return name;
             });
-    flow.call(MAIL, new Text("at " + flow.read(PRICES).cents()));
+    flow.call(MAIL.keyed().retrying(Retry.upTo(2)), new Text("at " + flow.read(PRICES).cents()));
     return bidders.first(1).getFirst();
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The reply to the second call comes while a rewind has the workflow in its first wait again. */
+/** A price changes while the workflow waits for the reply to its second call, which then comes. */
 @ParameterizedClass(name = "with checkpoints and a failover: {0}")
 @ValueSource(booleans = {false, true})
 class ReplyDuringARewindTest {
@@ -95,28 +95,30 @@ class ReplyDuringARewindTest {
     assertThat(run.result(String.class)).isEqualTo("b");
   }
 
+  @Test
+  void aLoopThatAsksBetweenItsPollsGoesOnToItsDeed() {
+    var run = replied("polls", new Polling(600, true, true));
+
+    assertThat(run.result(String.class)).isEqualTo("yes");
+  }
+
+  /** The tuple stays, so the first poll would now get the reply that came after the second call. */
+  @Test
+  void aLoopThatOnlyReadsItsReplyIsPausedAtItsCommit() {
+    var run = replied("polls", new Polling(600, false, true));
+
+    assertThat(run.paused().getDetail()).contains("has timed out, and its tuple has come later");
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("yes");
+    assertThat(mail.requests()).containsOnlyOnce(new Text("yes")).doesNotContain(new Text("none"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLoopThatAsksBetweenItsPollsGoesOnToItsDeed(boolean takes) {
-    var run = replied("polls", new Polling(600, takes, true));
+  void aLoopWhoseTimeWouldRunOutInARetryKeepsItsReply(boolean tells) {
+    var run = replied("polls", new Polling(20, true, tells));
 
     assertThat(run.result(String.class)).isEqualTo("yes");
-  }
-
-  @Test
-  void aLoopThatRunsOutOfTimeGetsItsTupleByAWaiver() {
-    var run = replied("polls", new Polling(20, true, false));
-    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
-    run.waive();
-
-    assertThat(run.result(String.class)).isEqualTo("yes");
-  }
-
-  @Test
-  void noDeedTellsOfATimeoutThatPassedOverTheReply() {
-    var run = replied("polls", new Polling(20, true, true));
-
-    assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(mail.requests()).doesNotContain(new Text("none"));
   }
 

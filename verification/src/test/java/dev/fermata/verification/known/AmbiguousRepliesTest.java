@@ -6,6 +6,7 @@ import static dev.fermata.verification.known.Ambiguities.REPLIES;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -14,7 +15,8 @@ import dev.fermata.verification.known.Ambiguities.Text;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class OpenRewindBugsTest {
+/** Replies that a rewind could give to the wrong wait, or in the wrong order. */
+class AmbiguousRepliesTest {
   private static final Text YES = new Text("yes");
 
   private final TestCluster cluster = TestCluster.of(Ambiguities.class);
@@ -23,7 +25,9 @@ class OpenRewindBugsTest {
   private int cents;
 
   @Test
-  @KnownBug(number = 803, failsWith = "it still runs")
+  @Assumption(
+      that = "A tuple holds still for as long as a workflow sleeps on it",
+      failsWith = "it still runs")
   void aWorkflowThatSleepsAfterAChangingPriceEnds() {
     var run = start("coolsOff", "");
     for (int minute = 0; minute < 60; minute++) {
@@ -34,18 +38,17 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1000, failsWith = "the question that has the yes")
   void aReplyWhosePatternDoesNotNameTheWorkflowKeepsItsQuestion() {
     var run = start("asksMoreAtANewPrice", "ann");
     cluster.put(REPLIES.at("ann"), YES);
     raiseThePrice();
     desk.next().answer(YES);
 
-    assertOnlyConfirmed(run);
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_CHANGE);
+    assertThat(mail.requests()).containsExactly(new Text("confirm?"));
   }
 
   @Test
-  @KnownBug(number = 1001, failsWith = "why it is paused")
   void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
     var run = start("pollsUntilADeadline", "");
     cluster.skip(ofMinutes(6));
@@ -59,17 +62,32 @@ class OpenRewindBugsTest {
   }
 
   @Test
-  @KnownBug(number = 1403, failsWith = "the winner")
-  void threeEqualTuplesKeepTheirOrder() {
+  void threeEqualTuplesThatComeDuringAConflictDecideNoRace() {
     var run = start("racesForTwoBids", "");
     raiseThePrice();
     assertThat(run.paused().getReason()).isEqualTo("conflict");
+    bidSoThatBobWins();
+    run.waive();
+
+    assertThat(run.paused().getDetail()).contains("a tuple on replies");
+  }
+
+  @Test
+  void threeEqualTuplesWhoseOrderDecidesARacePause() {
+    mail.failWith(503, 2);
+    var run = start("racesForTwoBids", "");
+    assertThat(run.paused().getReason()).isEqualTo("failed");
+    bidSoThatBobWins();
+    run.retry(Ambiguities.MAIL);
+
+    assertThat(run.paused().getDetail()).contains("Several equal tuples came on replies");
+  }
+
+  /** A shard knows only when the first and the last of Ann's bids came. */
+  private void bidSoThatBobWins() {
     for (var name : List.of("ann", "bob", "bob", "ann", "ann")) {
       cluster.put(REPLIES.at(name), YES);
     }
-    run.waive();
-
-    assertThat(run.result(String.class)).as("the winner").isEqualTo("bob");
   }
 
   private Run start(String type, String input) {
@@ -84,14 +102,5 @@ class OpenRewindBugsTest {
     cluster.put(PRICES, new Price(cents + 1));
     cluster.take(PRICES, new Price(cents++), 1);
     cluster.skip(ofMinutes(1));
-  }
-
-  private void assertOnlyConfirmed(Run run) {
-    cluster.skip(ofMinutes(1));
-    if (!run.status().hasPaused()) {
-      assertThat(run.result(String.class))
-          .as("the question that has the yes")
-          .isEqualTo("confirm?");
-    }
   }
 }
