@@ -158,6 +158,15 @@ class DocumentsIT {
     runOnlyTest("guide.TicketsTest");
   }
 
+  /** {@code ProcurementTest} checks its first block, which is part of a whole program. */
+  @Test
+  void theFragmentsOnRewindsCompile() throws IOException {
+    var blocks =
+        javaOf("rewinds.md").skip(1).map(it -> "{" + it.replace("static final ", "") + "}");
+    var classes = "record Unit() {} class Procurement {}";
+    compile(write("Fragments", classes + FRAGMENTS.formatted(blocks.collect(joining()))));
+  }
+
   @Test
   void theReportCompilesAndItsTestPasses() throws Exception {
     var blocks = javaOf("reports.md").toList();

@@ -18,6 +18,15 @@ final class Bidder {
 
   private Bidder() {}
 
+  /** Commits a lot that it has read before a message. */
+  @Workflow
+  static Text offer(Flow flow, Text day) {
+    var lot = flow.read(LOTS.at(day.text()));
+    flow.label("stage", "offered");
+    flow.receive(GREET);
+    return lot;
+  }
+
   @Workflow
   static void bid(Flow flow, Text name) {
     flow.reply(flow.receive(GREET), new Text("hello from " + name.text()));

@@ -275,4 +275,25 @@ class InboxIT {
           .photograph("reserved");
     }
   }
+
+  @Test
+  void theConsoleAcceptsAValueThatHasChangedSinceAReply() throws IOException {
+    assumeTrue(Browser.isInstalled(), "needs chromium and chromium-driver, which .ci/run installs");
+    var vase = new Bidder.Text("vase");
+    client.transact("offered", new Transaction().put("lots", "monday", vase, 1));
+    client.start("offer", "offer", new Bidder.Text("monday"));
+    Await.require("the offer", () -> !client.status("offer").labels().isEmpty());
+    client.transact(
+        "replaced",
+        new Transaction()
+            .take("lots", "monday", vase, 1)
+            .put("lots", "monday", new Bidder.Text("clock"), 1));
+    client.send("offer", Bidder.GREET, "m1", new Bidder.Text("yes"));
+
+    try (var browser = new Browser()) {
+      browser.open(url + "/#/workflow?id=offer").shows("would now find", "clock");
+      browser.click("Accept").confirm().hides("would now find");
+    }
+    assertThat(client.await("offer").result(Bidder.Text.class).text()).isEqualTo("clock");
+  }
 }

@@ -21,6 +21,9 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Sent;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -120,6 +123,17 @@ class ProcurementTest {
     approve(run, "eli", 900).reply();
 
     assertThat(run.abortReason()).isEqualTo("over-budget");
+  }
+
+  @Test
+  void theManualShowsThisCode() throws IOException {
+    var page = Files.readString(Path.of("../../docs/rewinds.md"));
+    var example = page.split("```java\n", 2)[1].split("```", 2)[0];
+
+    assertThat(
+            Files.readString(
+                Path.of("src/main/java/dev/fermata/examples/recipes/Procurement.java")))
+        .containsIgnoringWhitespaces(example);
   }
 
   private Run start() {
