@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.testkit.Stock.Unit;
-import dev.fermata.testkit.rewinds.Outcomes;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +26,6 @@ class MigratedStockTest {
     assertThatThrownBy(run::migrate).hasMessageContaining("the count may be wrong");
     run.migrate(new Migrator.Options(false, true));
     review.answer(new Unit(0));
-    Outcomes.assertDoubtsAReply(run); // The boss was asked under the old count.
-    run.waive();
     assertThat(run.result(Long.class)).isOne();
     assertThat(boss.requests()).hasSize(1);
   }

@@ -151,13 +151,13 @@ final class Orders {
             branch.put(start, new Plan(0));
           }
         });
-    flow.read(PLANS.at("k"));
+    flow.label("plan", "" + flow.read(PLANS.at("k")).number()); // So a new plan has it retried.
     charge.join();
   }
 
   private static void drawAndCharge(Flow flow, Channel<Plan> start, int lines) {
     flow.take(start);
-    flow.sleep(Duration.ofSeconds(1));
+    flow.tryRead(GO.at("never")); // This comes after the read of the plan.
     var charge = new Charge(flow.now().toString(), flow.random(1_000_000_000));
     var own = flow.privateChannel(Plan.class);
     for (int line = 0; line < lines; line++) {

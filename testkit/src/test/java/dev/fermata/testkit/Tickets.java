@@ -19,7 +19,9 @@ public final class Tickets {
 
   static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
   static final Channels<Ticket> TICKETS = Channels.named("tickets", Ticket.class);
-  static final Operation<Wish, Paid> AUTHORIZE = Operation.of("bank", "authorize", Paid.class);
+  // An authorization that is not used expires by itself, so it is a harmless question.
+  static final Operation<Wish, Paid> AUTHORIZE =
+      Operation.of("bank", "authorize", Paid.class).question();
 
   @Workflow
   public static Ticket book(Flow flow, Wish wish) {

@@ -55,14 +55,18 @@ class RefundsTest {
     assertThat(bank.requests()).containsExactly(REFUND);
   }
 
+  /** Only a timer holds an old answer back in a retry. A call's timeout does not. */
   @Test
-  void soDoesASleepAfterALongerTimeout() {
+  void anApprovalThatNowBeatsALongerTimeoutShipsNothingUnasked() {
     var run = approvedAfterFiveHours("sleepsAfterATimeout");
     var held = gate.next();
     addALineAndWait(run, () -> held.answer(ORDER));
 
-    run.committed();
+    Outcomes.assertConflict(run, "refund");
     assertThat(bank.requests()).containsExactly(REFUND);
+    run.waive();
+    run.committed();
+    assertThat(bank.requests()).containsExactly(REFUND, Refunds.SHIP);
   }
 
   @Test
