@@ -10,6 +10,7 @@ import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +163,7 @@ public final class Conversation {
     var cameAt = pages.cameBy(match.wants(), finding, match::mayCarryAReply);
     guard.admitTuples(branch, match, cameAt);
     long replyTo = 0;
-    for (var saying : state.getSayingsList()) {
+    for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
       if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
         replyTo = saying.getEvents();
       }

@@ -1,47 +1,42 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Intent;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The calls and timers from before the last cut of a journal, whose ends the new run has yet to
  * get.
  *
- * <p>A retry runs the timers again that it has cut off, while the old answers are there at once. So
- * that a call which was late does not count as timely, its answer waits for the timers that had
- * fired before it. The timers that had not then wait for that answer.
+ * <p>A retry runs a timer again if something different has reached its branch, or if its old firing
+ * would beat a new call at once. The old answers are there at once too. So that a call which was
+ * late does not count as timely, its answer waits for the timers that had fired before it. The
+ * timers that had not then wait for that answer.
  */
 final class OldCalls {
   private final Interpreter interpreter;
-  private final JournalTail journal;
   private final ConversationState.Builder state;
-  private final boolean isCut;
   private final Set<Long> calls;
   private final Set<Long> deeds;
 
-  /**
-   * @param isCut whether the run begins with a cut of events that the home had
-   */
-  OldCalls(
-      Interpreter interpreter,
-      JournalTail journal,
-      ConversationState.Builder state,
-      boolean isCut) {
+  OldCalls(Interpreter interpreter, ConversationState.Builder state) {
     this.interpreter = interpreter;
-    this.journal = journal;
     this.state = state;
-    this.isCut = isCut;
     calls = new LinkedHashSet<>(state.getOldCallsList());
     deeds = new LinkedHashSet<>(state.getOldDeedsList());
   }
 
-  /** Notes them, once the replay of what the cut has left is over. */
-  void note() {
+  /**
+   * Notes them, once the replay of what the cut has left is over.
+   *
+   * @param isRetry whether a false match has caused the cut. After any other, a fired timer stays
+   *     fired
+   */
+  void note(boolean isRetry) {
     var known = interpreter.calls();
     var toCome =
         known.facts().stream()
@@ -55,7 +50,9 @@ final class OldCalls {
       if (Ledger.isDeed(call) && (answer == null || KnownCalls.isResponse(answer))) {
         deeds.add(Keys.number(call.getCall()));
       }
-      if (hasFiredTimers && call.getKind() != Intent.Kind.TIMER) {
+      boolean isCutOffFiring =
+          isRetry && known.hasFired(call.getCall()) && !known.isUsed(call.getCall());
+      if (hasFiredTimers && (call.getKind() != Intent.Kind.TIMER || isCutOffFiring)) {
         calls.add(Keys.number(call.getCall()));
       }
     }
@@ -75,44 +72,49 @@ final class OldCalls {
     }
   }
 
-  /**
-   * Whether a timer that the run now asks for must run again, since a retry has cut off all of it.
-   */
-  boolean restarts(CallFacts timer) {
-    return state.getRestartsTimers()
-        && journal.hasGrown()
-        && (isCut || timer.getCutOff())
-        && interpreter.calls().hasFired(timer.getCall());
+  /** Whether this timer's old firing would beat a call or timer that no earlier run has made. */
+  boolean mustRunAgain(Intent timer) {
+    if (timer.getKind() != Intent.Kind.TIMER || !calls.contains(Keys.number(timer.getCall()))) {
+      return false;
+    }
+    return awaited()
+        .anyMatch(
+            it ->
+                !calls.contains(Keys.number(it.getCall()))
+                    && (it.getKind() != Intent.Kind.TIMER
+                        || firstFiringOf(it) == Integer.MAX_VALUE));
   }
 
   /** Whether this answer or firing must wait for an older one. */
   boolean holdsBack(KnownCall ended) {
     if (calls.isEmpty()) {
       return false;
+    } else if (isBehindATimer(ended)) {
+      return true;
     } else if (!ended.isTimer()) {
-      return isBehindATimer(ended);
+      return false;
     }
     var held = interpreter.calls().deliverable().first(this::isBehindATimer);
     return held != null
+        && !calls.contains(Keys.number(ended.key))
+        && !held.isTimer()
         && held.place < Math.min(ended.place, firstFiringOf(Objects.requireNonNull(ended.intent)));
   }
 
   private boolean isBehindATimer(KnownCall call) {
-    if (call.answer == null
-        || !KnownCalls.isResponse(call.answer)
-        || !calls.contains(Keys.number(call.key))) {
+    boolean hasEnded =
+        call.hasFired() || (call.answer != null && KnownCalls.isResponse(call.answer));
+    if (!hasEnded || !calls.contains(Keys.number(call.key))) {
       return false;
     }
-    for (var branch : interpreter.tree().branches()) {
-      var timer =
-          branch.parkedAs > 0 && branch.waitingFor != null ? branch.waitingFor.awaitedCall() : null;
-      if (timer != null
-          && timer.getKind() == Intent.Kind.TIMER
-          && firstFiringOf(timer) < call.place) {
-        return true;
-      }
-    }
-    return false;
+    int place = call.isTimer() ? firstFiringOf(Objects.requireNonNull(call.intent)) : call.place;
+    return awaited().anyMatch(it -> it.getKind() == Intent.Kind.TIMER && firstFiringOf(it) < place);
+  }
+
+  private Stream<Intent> awaited() {
+    return interpreter.tree().branches().stream()
+        .filter(it -> it.parkedAs > 0)
+        .flatMap(it -> Stream.ofNullable(Objects.requireNonNull(it.waitingFor).awaitedCall()));
   }
 
   private int firstFiringOf(Intent timer) {

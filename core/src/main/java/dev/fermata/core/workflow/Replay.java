@@ -245,7 +245,10 @@ final class Replay {
       if (wait != null) {
         var call = wait.awaitedCall();
         waits.add(
-            new Waiting(branch.number(), Conversation.listens(wait) ? wait.digest() : 0, call));
+            new Waiting(
+                branch.number(),
+                wait instanceof Wait.Matching it && Inputs.listens(it) ? it.digest() : 0,
+                call));
       }
     }
     return waits;

@@ -47,10 +47,10 @@ final class ReplyGuard {
     this.state = state;
     this.inherited = inherited;
     isCut = journal.length() < state.getEvents();
-    oldCalls = new OldCalls(interpreter, journal, state, isCut);
+    oldCalls = new OldCalls(interpreter, state);
     if (isCut) {
       cutSayings();
-      state.setRestartsTimers(inherited.terms() != null);
+
       cutReplies =
           state.getRepliesList().stream()
               .filter(it -> it.getEvent() >= journal.length())
@@ -94,11 +94,11 @@ final class ReplyGuard {
     if (inherited.state() == null) {
       new OldRewinds(interpreter, journal).convert(state, inherited.mayHaveOlderRewinds());
       if (state.hasDoubt()) {
-        oldCalls.note();
+        oldCalls.note(false);
       }
     }
     if (isCut) {
-      oldCalls.note();
+      oldCalls.note(inherited.terms() != null);
       noteCut(inherited.terms());
     } else if (inherited.terms() != null) {
       noteMessages(inherited.terms());
@@ -174,18 +174,26 @@ final class ReplyGuard {
       return;
     }
     var doubt = state.getDoubt();
-    boolean isData = !match.hasExpired() && doubt.getDataChannelsList().contains(match.subject());
+    boolean isData = isData(match);
+    boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
-    boolean readsAgain = isSilent && (doubt.getKnowsDataChannels() ? isData : !match.hasExpired());
-    if (readsAgain || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
+    if (readsAgain(match)
+        || (isSilent && !doubt.getKnowsDataChannels() && !match.hasExpired())
+        || (isData && isOlder && match.onlyRead() != null)
+        || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
       return;
     }
-    boolean isUnread =
-        !isData
-            && !match.hasExpired()
-            && cameAt != null
-            && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
+    boolean isUnread = isOlder && !isData && !match.hasExpired();
     refuseIf(isUnread || isInDoubt(), isUnread, branch, "a tuple on " + match.subject());
+  }
+
+  /** Whether a retry makes this match before it has said anything, as the run before it did. */
+  boolean readsAgain(Wait.Matching match) {
+    return isData(match) && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut();
+  }
+
+  private boolean isData(Wait.Matching match) {
+    return !match.hasExpired() && state.getDoubt().getDataChannelsList().contains(match.subject());
   }
 
   /**
@@ -273,13 +281,11 @@ final class ReplyGuard {
   }
 
   private void noteCut(@Nullable RetryTerms terms) {
-    if (terms != null && terms.getWaived()) {
-      noteMessages(terms);
-      noteShown();
-      return;
-    }
+
     long said = interpreter.outputs().hash();
-    boolean unsays = said != state.getSaid() && (terms == null || !terms.getAskedNobody());
+    boolean unsays =
+        said != state.getSaid()
+            && (terms == null || !(terms.getAskedNobody() || terms.getWaived()));
     boolean hadDoubt = state.hasDoubt();
     boolean wasBehind = isInDoubt();
     if (terms == null && (unsays || state.getWaits() != 0)) {
@@ -295,7 +301,7 @@ final class ReplyGuard {
     if (terms != null) {
       noteMessages(terms);
     }
-    if (state.hasDoubt()) {
+    if (state.hasDoubt() || firstUnsaid != null) {
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(terms != null);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
         doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels();

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import dev.fermata.continuations.runtime.Location;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.ReviewRequest.FalseClaim;
 import dev.fermata.core.schema.journal.Event;
@@ -32,10 +33,16 @@ final class Rereading implements Replay.Reader {
   /**
    * A match that would now come out differently.
    *
+   * @param read see {@link Wait.Matching#onlyRead}
    * @param now null if it would now be blocked, or if it has timed out
    */
   record Change(
-      Location where, String channel, boolean hasTimedOut, Finding was, @Nullable Finding now) {}
+      Location where,
+      String channel,
+      @Nullable ChannelId read,
+      boolean hasTimedOut,
+      Finding was,
+      @Nullable Finding now) {}
 
   private final Mode mode;
   private final Map<Pattern, Long> firstEvents = new HashMap<>();
@@ -155,6 +162,7 @@ final class Rereading implements Replay.Reader {
   private static Change change(SpaceReader reader, Finding was, @Nullable Finding now) {
     var match = reader.match();
     boolean hasTimedOut = match.hasExpired() && was.getAlternative() == 0;
-    return new Change(reader.branch().location(), match.subject(), hasTimedOut, was, now);
+    return new Change(
+        reader.branch().location(), match.subject(), match.onlyRead(), hasTimedOut, was, now);
   }
 }

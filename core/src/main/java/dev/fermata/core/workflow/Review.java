@@ -1,6 +1,8 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.History;
@@ -12,6 +14,7 @@ import dev.fermata.core.schema.ReviewRequest;
 import dev.fermata.core.schema.Ruling;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -181,24 +184,29 @@ public final class Review {
     if (saysTheSame && calls.isWaived(acceptance)) {
       return adopt(replay);
     } else if (calls.isWaived(waiver)) {
+      // A message that has come since the pause may be the new reply, so it is not dropped.
+      var atThePause = Objects.requireNonNull(calls.answerTo(waiver)).getBody().toByteArray();
       var ruling = retry(match);
-      ruling
-          .getRetryBuilder()
-          .getTermsBuilder()
-          .setWaived(true)
-          .addAllWaivedDeeds(timeline.repliesToMessagesAfter(match));
+      var terms = ruling.getRetryBuilder().getTermsBuilder().clearMessages();
+      terms.mergeFrom(Stored.parse(RetryTerms.parser(), atThePause)).setWaived(true);
       return ruling;
     }
     var progress = progressOf(original);
     progress.addOwed(waiver);
-    for (var memo : saysTheSame ? List.of(waiver, acceptance) : List.of(waiver)) {
-      if (calls.answerTo(memo) == null) {
-        progress.addIntentsBuilder().setKind(Intent.Kind.MEMO).setCall(memo);
-      }
+    var toWaive = RetryTerms.newBuilder().addAllMessages(timeline.messagesAfter(match));
+    toWaive.addAllWaivedDeeds(timeline.repliesToMessagesAfter(match));
+    progress.addIntents(memo(waiver).setRequest(toWaive.build().toByteString()));
+    if (saysTheSame && calls.answerTo(acceptance) == null) {
+      progress.addIntents(memo(acceptance));
     }
     var paused = Conflicts.overAChange(compared.changes.values(), saysTheSame);
     var pause = Ruling.Pause.newBuilder().setProgress(progress);
     return Ruling.newBuilder().setPause(pause.setPaused(paused.setAcceptance(acceptance)));
+  }
+
+  private Intent.Builder memo(ByteString key) {
+    boolean isKnown = original.interpreter().calls().answerTo(key) != null;
+    return Intent.newBuilder().setKind(Intent.Kind.MEMO).setCall(key).setReopen(isKnown);
   }
 
   /** An operator accepts the very values that the pause has shown, and no later ones. */
@@ -243,11 +251,23 @@ public final class Review {
 
   /** The first false match that no reply has followed, or null. */
   private @Nullable Long firstUnanswered() {
-    long repliedUntil = timeline.repliedUntil();
+    long repliedUntil = timeline.repliedUntil(onlyChangedRead());
     if (compared.changes.isEmpty()) {
       return firstFalse >= repliedUntil ? firstFalse : null;
     }
     return compared.changes.ceilingKey(repliedUntil);
+  }
+
+  /**
+   * The channel of all false matches, if each has read a tuple there that was no reply. Else null.
+   */
+  private @Nullable ChannelId onlyChangedRead() {
+    var channels = new HashSet<@Nullable ChannelId>();
+    for (var change : compared.changes.values()) {
+      boolean hadData = change.was().getPicksCount() > 0 && change.was().getReplyTo() == 0;
+      channels.add(hadData ? change.read() : null);
+    }
+    return channels.size() == 1 ? channels.iterator().next() : null;
   }
 
   private long firstChange() {

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
 import dev.fermata.core.schema.journal.Event;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What has happened in a run since its matches, as a {@link Replay} of its journal shows. */
 final class Timeline {
@@ -25,11 +27,14 @@ final class Timeline {
   /** For each match on the space, its channel and what the run had said by then. */
   private final NavigableMap<Long, Map.Entry<String, Long>> reads = new TreeMap<>();
 
+  /** The highest `reply_to` among the plain reads of each channel. */
+  private final Map<ChannelId, Long> repliesByReading = new HashMap<>();
+
   private long said;
   private long lastSaying;
   private long lastPostOrTuple;
   private long lastTimer;
-  private long lastLoneTimer;
+  private long lastTimeout;
   private long lastClockReading;
   private long lastWaitForAReply = -1;
 
@@ -57,7 +62,7 @@ final class Timeline {
       case MATCH -> noteMatch(event, branch, next);
       case SLEEP, EXPIRE -> {
         lastTimer = event;
-        lastLoneTimer = anyAwaitsAReply() ? lastLoneTimer : event;
+        lastTimeout = anyAwaitsAReply() ? event : lastTimeout;
       }
       case PEEK -> notePeek(branch, next);
       case NOW -> lastClockReading = event;
@@ -65,17 +70,26 @@ final class Timeline {
     }
   }
 
-  /** A reply that the program has had follows each match before this event. */
-  long repliedUntil() {
+  /**
+   * A reply that the program has had follows each match before this event.
+   *
+   * @param changed a channel whose tuple has been replaced since the run read it. To read the new
+   *     one is to see that change, and no reply
+   */
+  long repliedUntil(@Nullable ChannelId changed) {
+    long until = lastPostOrTuple;
+    for (var read : repliesByReading.entrySet()) {
+      until = read.getKey().equals(changed) ? until : Math.max(until, read.getValue());
+    }
     var mailroom = interpreter.mailroom();
     for (var delivery : deliveries.descendingMap().entrySet()) {
       var message = delivery.getValue();
       if (message.number() < mailroom.takenFrom(message.mailbox())
           && !interpreter.conversation().isDropped(message.mailbox(), message.number())) {
-        return Math.max(lastPostOrTuple, delivery.getKey());
+        return Math.max(until, delivery.getKey());
       }
     }
-    return lastPostOrTuple;
+    return until;
   }
 
   /**
@@ -87,8 +101,8 @@ final class Timeline {
         !anyAwaitsAReply()
             && interpreter.tree().branches().stream()
                 .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping);
-    return messagesAfter(match).isEmpty()
-        && ((hasEnded ? lastTimer : lastLoneTimer) > match || (sleeps && !hasEnded));
+    boolean hasOnlySlept = lastTimeout <= match && (sleeps || lastTimer > match);
+    return messagesAfter(match).isEmpty() && (hasEnded ? lastTimer > match : hasOnlySlept);
   }
 
   boolean hasListenedAfter(long match) {
@@ -159,7 +173,10 @@ final class Timeline {
     }
     reads.put(event, Map.entry(match.subject(), said));
     var finding = next.getFinding();
-    if (finding.hasReplyTo()) {
+    var read = match.onlyRead();
+    if (finding.hasReplyTo() && read != null) {
+      repliesByReading.merge(read, finding.getReplyTo(), Math::max);
+    } else if (finding.hasReplyTo()) {
       lastPostOrTuple = Math.max(lastPostOrTuple, finding.getReplyTo());
     } else if (interpreter.conversation().mayHoldAReply(match, finding)) {
       // An earlier release did not record when the tuple was put.

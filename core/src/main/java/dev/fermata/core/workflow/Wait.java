@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Match;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
@@ -52,6 +53,11 @@ sealed interface Wait {
           && form != Form.RESERVED
           && !asked.isEmpty()
           && !asked.get(want).pattern().channel().isStock();
+    }
+
+    /** Its channel, if it is a plain read of one. Otherwise null. */
+    @Nullable ChannelId onlyRead() {
+      return wants.size() == 1 && !wants.getFirst().takes() ? wants.getFirst().channel() : null;
     }
 
     boolean hasMailbox() {

@@ -35,7 +35,7 @@ final class Cart {
    */
   record Prompt(long run, int branch, int step, boolean got) {}
 
-  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).at("item");
+  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).asStock().at("item");
   static final Channel<Unit> REWINDS = Channels.named("rewinds", Unit.class).asStock().at("item");
   static final Operation<Prompt, Step> NEXT =
       Operation.of("shopper", "next", Step.class).keyed().question();
