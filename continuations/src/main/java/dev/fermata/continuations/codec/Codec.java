@@ -11,6 +11,7 @@ import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,9 +43,10 @@ public final class Codec {
       byte[] programHash,
       ClassLoader loader,
       List<Class<?>> classes,
-      Function<Method, Entry> entries) {
+      Function<Method, Entry> entries,
+      Map<String, Class<?>> storedNames) {
     this.programHash = programHash;
-    shapes = new Shapes(loader, classes, entries);
+    shapes = new Shapes(loader, classes, entries, new ClassTable(storedNames));
     constants = new Constants(shapes);
   }
 
@@ -66,17 +68,29 @@ public final class Codec {
   }
 
   public byte[] save(@Nullable Object root, HostObjects host) {
-
-    var writer = new StepWriter(header(), MAX_COMPRESSIBLE_BYTES);
-    meteredOr(
-        thrown ->
-            thrown instanceof UnsavableException unsavable
-                ? unsavable
-                : new UnsavableException("Cannot save: " + whatIs(thrown)),
-        () -> new Walk(constants, true, value -> shapeOf(value, host), writer).from(root));
-    byte[] bytes = writer.toBytes(Integer.BYTES);
+    byte[] bytes =
+        meteredOr(
+            thrown ->
+                thrown instanceof UnsavableException unsavable
+                    ? unsavable
+                    : new UnsavableException("Cannot save: " + whatIs(thrown)),
+            () -> {
+              var keys = new KeyCheck(shapes, constants);
+              byte[] written = write(root, host, keys::note);
+              if (keys.isNeeded()) {
+                keys.run(reshaper -> write(root, host, reshaper), written);
+              }
+              return written;
+            });
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
     return bytes;
+  }
+
+  /** Leaves room for the checksum. */
+  private byte[] write(@Nullable Object root, HostObjects host, KeyCheck.Reshaper reshaper) {
+    var writer = new StepWriter(header(), MAX_COMPRESSIBLE_BYTES);
+    new Walk(constants, true, it -> reshaper.reshape(it, shapeOf(it, host)), writer).from(root);
+    return writer.toBytes(Integer.BYTES);
   }
 
   public @Nullable Object restore(byte[] bytes, HostObjects host) {

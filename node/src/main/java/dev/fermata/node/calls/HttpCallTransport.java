@@ -6,14 +6,17 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.rpc.TokenKeeper.Lender;
 import dev.fermata.core.schema.BorrowToken;
+import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.calls.Logins.Login;
+import dev.fermata.node.calls.OAuthClient.Sharing;
 import dev.fermata.node.loop.LaneLoop;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -58,6 +61,7 @@ public final class HttpCallTransport implements CallTransport {
   private final Logins logins;
   private final MemoryBudget memory;
   private Lender keeper = Lender.NONE;
+  private BooleanSupplier hasPeers = () -> false;
 
   /** These outlive the pools, since a limit is learnt only by losing calls. */
   private final Map<Target, StreamLimit> streamLimits = new HashMap<>();
@@ -121,6 +125,11 @@ public final class HttpCallTransport implements CallTransport {
     keeper = cluster.apply(this::lend);
   }
 
+  /** Tells it how to find out whether its cluster has other nodes. */
+  public void watchPeers(BooleanSupplier hasPeers) {
+    this.hasPeers = hasPeers;
+  }
+
   private void lend(BorrowToken request, Consumer<ByteString> then) {
     Login login;
     try {
@@ -130,7 +139,7 @@ public final class HttpCallTransport implements CallTransport {
     } catch (IllegalArgumentException badUrl) {
       login = null;
     }
-    if (login == null || login.hasCertificate()) {
+    if (login == null || login.client().sharing() != Sharing.SHARED) {
       then.accept(ByteString.EMPTY);
     } else {
       logins
@@ -138,17 +147,15 @@ public final class HttpCallTransport implements CallTransport {
           .lend(
               request,
               loop,
-              keeperFor(request.getService(), request.getBaseUrl(), login),
+              keeperFor(request.getService(), request.getBaseUrl()),
               serverOf(login),
               then);
     }
   }
 
-  private Lender keeperFor(String service, String baseUrl, Login login) {
-    return login.hasCertificate()
-        ? Lender.NONE
-        : (request, then) ->
-            keeper.lend(request.toBuilder().setService(service).setBaseUrl(baseUrl).build(), then);
+  private Lender keeperFor(String service, String baseUrl) {
+    return (request, then) ->
+        keeper.lend(request.toBuilder().setService(service).setBaseUrl(baseUrl).build(), then);
   }
 
   private CallTransport serverOf(Login login) {
@@ -157,15 +164,15 @@ public final class HttpCallTransport implements CallTransport {
 
   @Override
   public void send(Post post, Consumer<Result> then) {
-    enqueue(post, false, then);
+    enqueue(post, null, then);
   }
 
   @Override
-  public void repeat(Post post, Consumer<Result> then) {
-    enqueue(post, true, then);
+  public void repeat(Post post, Repeat why, Consumer<Result> then) {
+    enqueue(post, why, then);
   }
 
-  private void enqueue(Post post, boolean repeat, Consumer<Result> then) {
+  private void enqueue(Post post, @Nullable Repeat repeat, Consumer<Result> then) {
     long decidedAt = loop.millis();
     Route route;
     try {
@@ -181,11 +188,17 @@ public final class HttpCallTransport implements CallTransport {
           .send(new PendingCall(post, repeat, decidedAt, route.requestHeaders(), loop, gate, then));
       return;
     }
+    if (login.client().sharing() == Sharing.UNSAID && hasPeers.getAsBoolean()) {
+      // The node's seeds named no other node, so its start could not refuse this line.
+      var why = "no access token: the line for " + login.client() + " " + OAuthClient.SAY_SHARING;
+      loop.soon(() -> then.accept(new Broken(why, true)));
+      return;
+    }
     var source = logins.of(login, loop);
     boolean isTrial = post.http().getNeedsNewToken() && source.prepareRetry(post.call());
     source.authorize(
         loop,
-        keeperFor(post.service(), post.baseUrl(), login),
+        keeperFor(post.service(), post.baseUrl()),
         serverOf(login),
         token -> {
           // The pool may have been closed as idle while the token was being fetched.
@@ -224,7 +237,7 @@ public final class HttpCallTransport implements CallTransport {
     pool.send(
         new PendingCall(
             post,
-            false,
+            null,
             loop.millis(),
             new RequestHeaders(endpoint.origin(), List.of(), null, endpoint.forwarder()),
             loop,

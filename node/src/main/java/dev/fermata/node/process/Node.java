@@ -20,6 +20,7 @@ import dev.fermata.node.gateway.AccessMode;
 import dev.fermata.node.gateway.Gateway;
 import dev.fermata.node.gateway.Meters;
 import dev.fermata.node.gateway.RequestMemory;
+import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
 import dev.fermata.node.loop.LaneLoop;
@@ -36,7 +37,6 @@ import dev.fermata.node.transport.Descriptors;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.replication.Replicas;
-import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.warmup.Warmup;
 import java.io.IOException;
@@ -47,6 +47,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -103,7 +104,8 @@ final class Node {
     NodeState.checkFormat(settings.self(), name -> Storage.peek(options.data, name));
     var own = options.ownAddress();
     accessMode = options.securityOptions.accessMode(own, options.host);
-    serviceCredentials = options.securityOptions.serviceCredentials(Node::watchFiles);
+    boolean hasPeers = !Set.of(settings.self().getPeer()).containsAll(settings.seeds());
+    serviceCredentials = options.securityOptions.serviceCredentials(hasPeers, Node::watchFiles);
     var batchWindow = new BatchWindow((double) options.cores() / options.lanes().count());
     // These three steps are independent and take some 100 ms each, so they run in parallel.
     var opening =
@@ -198,16 +200,13 @@ final class Node {
     loop.execute(
         () -> {
           var network = transport.endpoint(index);
-          var replication = Settings.DEFAULT.withTrustDiskAfter(options.trustDiskAfterMillis());
-          var logs = new Replicas(options.id, loop, storage.diskFor(loop), replication);
+
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop));
           logs.countWith(replicaMetrics);
           if (options.tokenStore != null) {
             var tokens =
                 new TokenStore(stores.on(loop), options.tokenStore, this::clusterId, options.id);
             logs.keepTokensIn(tokens);
-            if (index == 0) {
-              tokens.probe(why -> LOG.warn("The token store does not answer. {}", why));
-            }
           }
           var http = callTransportFor(loop);
           CallTransport callTransport = tracing == null ? http : tracing.around(http);
@@ -224,6 +223,7 @@ final class Node {
             lane.announceSuspects(containment.suspects());
           }
           http.shareTokens(lane.router().tokenKeeper()::connect);
+          http.watchPeers(() -> lane.router().view().getNodesCount() > 1);
           network.deliverTo(lane);
           started.complete(lane);
         });
@@ -379,6 +379,7 @@ final class Node {
       tracing.flush();
     }
     LOG.info("{} stops", options.id);
+    Logging.flush();
   }
 
   private CompletableFuture<Boolean> on(int lane, Consumer<Runnable> task) {

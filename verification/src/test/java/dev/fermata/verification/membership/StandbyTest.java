@@ -7,13 +7,17 @@ import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.backup.FrozenShard;
 import dev.fermata.core.cluster.ArchiveAdmin;
 import dev.fermata.core.control.Stamps;
+import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
+import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
+import dev.fermata.core.schema.Status;
 import dev.fermata.verification.simulation.load.ArchiveLoader;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +118,28 @@ class StandbyTest {
     outside.objects.subMap("images", "j").clear(); // The promotion must have no image left to load.
 
     assertThat(standby.promoted().rows("done")).containsOnlyKeys("first", "between", "last");
+  }
+
+  @Test
+  void manySmallCutsAreReplayedInFewPieces() {
+    var feed = new ArchiveReader(old.archive).feed(0);
+    var progress = LoadProgress.newBuilder();
+    ToIntFunction<ArchiveCut> piecesUpTo =
+        goal -> {
+          int count = 0;
+          for (Piece piece; (piece = feed.next(progress.build(), goal, null)) != null; count++) {
+            progress.setPieces(piece.getNumber() + 1).setBookmark(piece.getBookmark());
+          }
+          return count;
+        };
+    var first = old.archive.latest();
+    assertThat(piecesUpTo.applyAsInt(first)).isPositive();
+    for (int i = 0; i < 100; i++) {
+      old.<Status>told(then -> old.clients().status("none", 0, then));
+    }
+
+    assertThat(old.archive.latest().getNumber()).isGreaterThanOrEqualTo(first.getNumber() + 100);
+    assertThat(piecesUpTo.applyAsInt(old.archive.latest())).isLessThan(20);
   }
 
   @Test
