@@ -157,7 +157,7 @@ final class Orders {
 
   private static void drawAndCharge(Flow flow, Channel<Plan> start, int lines) {
     flow.take(start);
-    flow.tryRead(GO.at("never")); // This comes after the read of the plan.
+    flow.sleep(Duration.ofSeconds(1));
     var charge = new Charge(flow.now().toString(), flow.random(1_000_000_000));
     var own = flow.privateChannel(Plan.class);
     for (int line = 0; line < lines; line++) {

@@ -15,7 +15,7 @@ public final class Survey {
 
   public record Noted() {}
 
-  public static final Channels<Gauge> GAUGES = Channels.named("gauges", Gauge.class).asStock();
+  public static final Channels<Gauge> GAUGES = Channels.named("gauges", Gauge.class);
 
   /** A question, since it holds a sum of readings, and a rewind may report another. */
   public static final Operation<Report, Noted> REPORT =
