@@ -1,5 +1,7 @@
 # The order of questions
 
+This rule has been replaced by [replay, retry or pause](replay-retry-or-pause.md), and its classes are deleted.
+
 The [transcript](transcript.md) guards a reply that a run has had. One that comes after the rewind has no line, so it needed only that the old calls were made again.
 
 **The rule: the outside must have seen what a run with no rewind could have shown it.** So nothing new may lead to an old call or report, and those keep their order.

@@ -1,5 +1,7 @@
 # One transcript for all inputs
 
+This rule has been replaced by [replay, retry or pause](replay-retry-or-pause.md), and its classes are deleted.
+
 This replaces the rules of [timed-out-waits.md](timed-out-waits.md) and [late-messages.md](late-messages.md) for what a rewound run is given. What a timed-out wait *claims* is unchanged.
 
 ## Why

@@ -1,4 +1,4 @@
-# 1406: A rewind keeps an order that the home has not checked (open)
+# 1406: A rewind keeps an order that the home has not checked (fixed)
 
 **Found by.** The simulation's dialogues, run [alone](../order-of-arrival.md#finding-rare-orders), in one of 2,000 seeds.
 
@@ -6,7 +6,6 @@
 
 **Cause.** The home refuses an append whose tuple has passed an input. But the rewind comes before that append. It keeps the tuple's line, and forgets its position.
 
-**A fix.** None has been tried. The head could keep that position, and how many lines were undrained, until the next append. A new input with a lower position would drop those lines, and the append would carry the position.
-Dropping them always would lose what tells a rewound run that its timeouts are known.
+**Fix.** The lines went with the transcript, so a retry decides the order afresh. It also keeps the tuple's position, so that the home checks the order of the events that stay. See [the new rule](../replay-retry-or-pause.md).
 
-**Test.** `RacingInputsTest.knownBugARewindKeepsATupleAheadOfAMessageThatWasOnItsWay`.
+**Test.** `RacingInputsTest.aRewindKeepsNoTupleAheadOfAMessageThatWasOnItsWay`.

@@ -1,0 +1,88 @@
+# Replay, retry or pause
+
+This replaces the rule of [transcript.md](transcript.md) and [order-of-questions.md](order-of-questions.md). The rule for deeds in [rewinds.md](rewinds.md) is unchanged.
+The model that tested the rule is in [judging-rewinds.md](judging-rewinds.md), and the manual's page is [docs/rewinds.md](../docs/rewinds.md).
+
+## The problem
+
+A workflow's matches must still be true when it commits. When one had turned false, the workflow was run again from that match, and a transcript gave it its old replies in their old order.
+A trial as a new user showed that ordinary approval code went wrong under that rule, with no fault at all:
+
+- Renaming a cost centre committed a false time of approval, and made an approved order wait through all its reminders again. In the test kit both errors were five days.
+- A yes that was given at a price of 900 bought at 90,000, since no call had named the price.
+
+The transcript asked only whether the new run *said* the same. It never asked whether it *committed* the same, and it really ran the workflow again even when nothing differed.
+
+## The options
+
+A model played about 3,150 changed programs in each family. The cells are wrong / paused.
+
+| The change | The transcript | Compare checkpoints, and skip fired timers | Compare commits |
+| --- | --- | --- | --- |
+| Reaches nothing | 9 / 0 | 0 / 0 | 0 / 17 |
+| Reaches only the commit | 9 / 0, and 1,667 commits of a new price on an earlier yes | 34 / 2,861 | 1 / 3,002 |
+| Changes questions | 1 / 1,319 | 15 / 1,458 | 0 / 1,735 |
+| Changes waits | 1 / 1,834 | 35 / 2,200 | 1 / 2,276 |
+| The same, with replies that do not name the workflow | 76 / 1,476 | 30 / 2,043 | 2 / 2,167 |
+
+The second option lost. Checkpoints are never equal byte for byte, a record that is still in use differs after a rename, and skipping timers declared a live node dead.
+The third was built, with three changes that the model then confirmed: a timer is never early, nothing is guessed from the workflow's id, and a posted answer to a deed is a reply.
+
+## The rule
+
+1. When a match turns false, the workflow is replayed with today's tuples and with the inputs that it really had.
+2. If the replay says the same and commits the same, nothing has happened. If it aborts, the workflow aborts.
+3. Otherwise the workflow is retried from the match. So is one to which only timeouts have come.
+4. It is paused instead if a reply has come since the match, or if one comes while a retry has not said again what was said.
+5. A program that wants to decide for itself peeks before it asks, and matches after the reply.
+
+## How it is built
+
+| Class | Job |
+| --- | --- |
+| `Review` | Decides. It makes up to three `Replay`s: of the journal as it is, with swapped tuples, and with today's tuples. |
+| `Rereading` | Reads the space again for the matches that rest on false claims. |
+| `Timeline` | Says which replies and timers have followed a match. |
+| `Reviewer` | The worker's side: loads the history, runs the review on the lane or in a sandbox, and carries out the ruling. |
+| `Conversation` | Tracks what the outside has heard, and dates each tuple that may be a reply. |
+| `ReplyGuard` | The second half of line 4, for every cut of a journal. |
+| `OldCalls` | Keeps an answer that lost against a timer behind that timer. |
+
+**A review always starts from the home's history.** The run adds the events that it has not appended yet. That costs one round trip, but a checkpoint, a sandbox and the lane then share one code path.
+A match is retried with no review if nothing has been said or heard since, so a hot counter without calls costs what it did.
+
+**Until the end, a replay that says the same only lets the old run go on.** Adopting it at once would forget the values that the replies were given for. The check passes on the replay's claims, and a parked workflow watches those.
+
+**The swap of events is an ordinary append** whose segment starts at the first changed event. The home already cuts the journal and drops later checkpoints in that step.
+
+**One guard covers all cuts,** because each append carries a small `ConversationState` with the length of the journal. A run whose journal is shorter than that has been cut, whoever did it.
+If no review allowed the cut, as with a retry by hand, a migration, a released prepare or the retry after a limit, the run must also *read* the same before it gets a reply. So a retry by hand goes on if no data has changed.
+A lasting memo would have needed no new field, but it would have rewritten an entry of the call table with every append.
+
+**A tuple is dated when it is matched.** The check before a call or report finds out its position, and a tuple that was put after that position is a reply.
+Only a run that has matched on a channel which is not stock pays for that position. The first plan was to use the highest position that the matched shard had applied. On a quiet cluster that makes every tuple of another shard look like a reply.
+
+**An acceptance is for the values that the pause has shown.** Its key is a hash of them, so a price that changes again before the resume pauses the workflow again.
+
+**A replay that is blocked waits.** If a rival has taken counted stock from an approved order, the order is parked until there is stock again. A pause would have needed an operator for an everyday event.
+
+## Wrong guesses
+
+- **Restart every timer that has fired since the match.** That cured the false timeouts, in which an old firing beats a new call at once. But a retry by hand slept again, and a sibling's deadline moved although nothing had reached it.
+  A fired timer now runs again only when it is about to beat a call or timer that no earlier run has made.
+- **Hold back only the old answer** that had lost against a timer. A later timer then overtook that answer, which made a false timeout in another race. Such timers now wait too.
+- **A mark is cleared once the run listens again.** Any idle listener in another branch cleared it, and in 45 test cases a yes then went to an added question. A mark now holds all the waits that were open.
+- **Judge all false matches together.** A rename and a new balance then paused a debit after the approval. The first false match that no reply has followed is retried first.
+- **A waiver drops the messages that have come since the match.** It also dropped the new yes that was sent right after it. It now drops only those that its pause had seen.
+- **Waive the replies to those messages at the home.** The old run made them again in its replay, and so owed them again. They are waived in the retry.
+
+## What it costs, and what is left
+
+- A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.
+- Undeclared data that is rewritten after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
+- After a reply no timer starts again, and a workflow that listens may send a deed after a timeout that began before the change.
+- Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
+- A read that a missing grant refuses is retried without a review, like the retry after a limit. The guard may then pause a workflow that a review would have let go on.
+- A look for copies of one exact tuple is no reply, unless it follows a timer. It has the shape of counted stock and of the check in line 5.
+- Each review replays from the checkpoint before the match, and is made again when a later check has new claims. There is no budget for that besides the lane's and the sandbox's limits.
+- The review is not smaller than the transcript was. See the end of this page.
