@@ -72,6 +72,7 @@ Only a run that has matched on a channel which is not stock pays for that positi
   A fired timer now runs again only when it is about to beat a call or timer that no earlier run has made.
 - **Hold back only the old answer** that had lost against a timer. A later timer then overtook that answer, which made a false timeout in another race. Such timers now wait too.
 - **A mark is cleared once the run listens again.** Any idle listener in another branch cleared it, and in 45 test cases a yes then went to an added question. A mark now holds all the waits that were open.
+- **Once a replay has said the same, the claims count as checked.** The old run then mailed a price that was known to be stale, and was paused for that at its commit.
 - **Judge all false matches together.** A rename and a new balance then paused a debit after the approval. The first false match that no reply has followed is retried first.
 - **A waiver drops the messages that have come since the match.** It also dropped the new yes that was sent right after it. It now drops only those that its pause had seen.
 - **Waive the replies to those messages at the home.** The old run made them again in its replay, and so owed them again. They are waived in the retry.
@@ -82,7 +83,6 @@ Only a run that has matched on a channel which is not stock pays for that positi
 - Undeclared data that is rewritten after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
 - After a reply no timer starts again, and a workflow that listens may send a deed after a timeout that began before the change.
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
-- A read that a missing grant refuses is retried without a review, like the retry after a limit. The guard may then pause a workflow that a review would have let go on.
 - A look for copies of one exact tuple is no reply, unless it follows a timer. It has the shape of counted stock and of the check in line 5.
-- Each review replays from the checkpoint before the match, and is made again when a later check has new claims. There is no budget for that besides the lane's and the sandbox's limits.
+- Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
 - The review is not smaller than the transcript was. See the end of this page.

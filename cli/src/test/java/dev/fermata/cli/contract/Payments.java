@@ -16,6 +16,16 @@ final class Payments {
 
   private Payments() {}
 
+  /** Its request does not name the invoice, which it commits. */
+  @Workflow
+  static int approval(Flow flow, Batch batch) {
+    var invoice = flow.read(Channels.named("invoices", Invoice.class).at(batch.order()));
+    var _ =
+        flow.call(
+            Operation.of("approver", "approve", Invoice.class), new Payment(batch.order(), 0, 0));
+    return invoice.number();
+  }
+
   @Workflow
   static void payments(Flow flow, Batch batch) {
     var due = new TreeSet<Integer>();

@@ -90,6 +90,11 @@ class RepairIT {
     run("put", "invoices", "batch", "{\"number\": 1}").succeeds();
     run("answer", "batch", "{\"number\": 3}").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
+    // The answer was posted, so it is a reply, and the changed invoices are the first conflict.
+    assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "A reply has come");
+    assertThat(run("resume", "batch", "--accept").succeeds()).contains("nothing to accept");
+    run("resume", "batch", "--waive").succeeds();
+    Await.require("the debt", () -> status("batch").path("paused").toString().contains("owes"));
     assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "owes", "--waive");
 
     run("resume", "--all", "--type", "payments").succeeds();
@@ -100,6 +105,32 @@ class RepairIT {
     run("resume", "--all", "--type", "payments", "--waive").succeeds();
     Await.require("the new payment", () -> rig.services.calls("batch").size() == 2);
     run("cancel", "batch").succeeds();
+  }
+
+  @Test
+  void aPriceThatChangesAfterItsApprovalIsCommittedOnlyOnceItIsAccepted() throws IOException {
+    deploy(Payments.class);
+    run("put", "invoices", "single", "{\"number\": 900}").succeeds();
+    rig.http
+        .put("/v1/workflows/single", "{'type': 'approval', 'input': {'order': 'single'}}")
+        .is(202);
+    Await.require("the request", () -> rig.services.calls("single").size() == 1);
+    var place = "'channel': 'invoices', 'key': 'single'";
+    rig.http
+        .put(
+            "/v1/transactions/dearer",
+            "{'take': [{%s}], 'put': [{%s, 'tuple': {'number': 901}}]}".formatted(place, place))
+        .is(200);
+    run("answer", "single", "{\"number\": 0}").succeeds();
+    Await.require("the pause", () -> status("single").has("paused"));
+    assertThat(run("show", "single").succeeds())
+        .contains("Payments.java:", "900", "901", "--accept");
+    rig.http.delete("/v1/admin/pauses/single?accept=true&waive=true").is(400);
+
+    assertThat(run("resume", "single", "--accept").succeeds()).contains("Resumed 1.");
+
+    assertThat(rig.http.ending("single").path("result").asInt()).isEqualTo(901);
+    assertThat(rig.services.calls("single")).hasSize(1);
   }
 
   @Test

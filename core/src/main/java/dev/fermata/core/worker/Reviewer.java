@@ -5,9 +5,11 @@ import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.ReviewHandle;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Position;
@@ -35,6 +37,9 @@ final class Reviewer {
     void goOn(Position position, List<Claim> trueClaims);
   }
 
+  /** A run that goes on with false claims replays at most about so many events for each append. */
+  private static final int EVENTS_FOR_AN_APPEND = 1_000;
+
   private final Run run;
   private final ExecutionHandle execution;
   private final ClaimChecker.Purpose purpose;
@@ -47,6 +52,7 @@ final class Reviewer {
   Reviewer(
       Run run,
       ExecutionHandle execution,
+      Progress unsent,
       List<Claim> stale,
       ClaimChecker.Purpose purpose,
       Next next) {
@@ -56,9 +62,22 @@ final class Reviewer {
     this.purpose = purpose;
     this.next = next;
     request =
-        Review.requestFor(
-            stale, execution::firstEventBehind, execution.unsent(), execution.hasEnded())
+        Review.requestFor(stale, execution::firstEventBehind, unsent, execution.hasEnded())
             .toBuilder();
+  }
+
+  /** Returns what {@link Execution#unsent} had been before this drain. */
+  static Progress withoutEffects(Progress drained) {
+    var unsent = Progress.newBuilder().setSegment(drained.getSegment()).setObserved(true);
+    unsent.setConversation(drained.getConversation()).addAllLog(drained.getLogList());
+    if (drained.hasLatestTuple()) {
+      unsent.setLatestTuple(drained.getLatestTuple());
+    }
+    drained.getIntentsList().stream()
+        .filter(it -> it.getKind() == Intent.Kind.MEMO)
+        .forEach(unsent::addIntents);
+    drained.getFactsList().stream().filter(CallFacts::getCutOff).forEach(unsent::addFacts);
+    return unsent.build();
   }
 
   void begin() {
@@ -178,6 +197,9 @@ final class Reviewer {
   private void goOn(Position position, List<Claim> claims) {
     run.endReview();
     execution.checked(position);
+    var unsent = request.getUnsent().getSegment();
+    run.appendsUntilAReview =
+        (unsent.getFrom() + unsent.getCount() - checkpointAt) / EVENTS_FOR_AN_APPEND;
     next.goOn(position, claims);
   }
 

@@ -23,6 +23,7 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ClaimChecker.Purpose;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,10 @@ final class Run {
   private @Nullable ExecutionHandle execution;
 
   private @Nullable Reviewer reviewer;
+
+  /** The journal and memos of an append that waits for its grants. Its execution is drained. */
+  private @Nullable Progress heldAtTheWall;
+
   private int refusalsInARow;
 
   /** Whether a watch has fired since the last check, so that a claim may be false. */
@@ -111,6 +116,13 @@ final class Run {
   private boolean woken;
 
   private boolean isBlockedInAReview;
+
+  /**
+   * After a review has let it go on with false claims: how many more appends may pass before the
+   * next review. Otherwise -1. Without those reviews it would tell the outside values that are
+   * known to be stale.
+   */
+  long appendsUntilAReview = -1;
 
   /** Cancels the last snapshot read or load, which would keep the run on the heap. */
   Runnable cancelRequest = () -> {};
@@ -194,6 +206,7 @@ final class Run {
   }
 
   void drop() {
+    heldAtTheWall = null;
     endReview();
     if (execution != null) {
       execution.close();
@@ -408,7 +421,9 @@ final class Run {
         };
     // A reservation's guess makes no claim until its ticket is granted.
     boolean hasGuessed = spaceReads.hasUncheckedSpeculation() && !execution.claims().isEmpty();
-    if (always || execution.needsCheck() || hasGuessed) {
+    boolean speaks = how.getParked() || !execution.onlyStartsTimers();
+    boolean isDueForAReview = speaks && appendsUntilAReview >= 0 && appendsUntilAReview-- == 0;
+    if (always || execution.needsCheck() || hasGuessed || isDueForAReview) {
       boolean forTimers = !always && !hasGuessed && execution.onlyStartsTimers();
       var forEffect = execution.checkNeedsPosition() ? Purpose.DATED_EFFECT : Purpose.EFFECT;
       check(execution, forTimers ? Purpose.TIMERS : forEffect, append);
@@ -489,12 +504,17 @@ final class Run {
   private void rewind(
       ExecutionHandle from, List<Claim> stale, Purpose purpose, Reviewer.Next next) {
     long event = from.firstEventBehind(stale);
+    var terms = RetryTerms.newBuilder();
+    stale.stream()
+        .map(it -> Namespace.localName(it.getPattern().getChannel().getName()))
+        .distinct()
+        .forEach(terms::addDataChannels);
     if (spaceReads.refuted(stale)) {
-      rewindTo(from, event, RetryTerms.getDefaultInstance());
+      rewindTo(from, event, terms.build());
     } else if (event >= from.reviewBefore()) {
-      retry(from, event, stale, RetryTerms.getDefaultInstance());
+      retry(from, event, stale, terms.build());
     } else {
-      reviewer = new Reviewer(this, from, stale, purpose, next);
+      reviewer = new Reviewer(this, from, from.unsent(), stale, purpose, next);
       reviewer.begin();
     }
   }
@@ -512,9 +532,11 @@ final class Run {
     checker.forgetView();
     retrial.rewound(event);
     conflictRetry.takeConflict();
-    execution = from.rewind(event, terms);
+    var drained = heldAtTheWall;
+    execution = drained == null ? from.rewind(event, terms) : null;
     if (execution == null) {
-      loader.loadUntil(event, from.unsent(), terms);
+      from.close();
+      loader.loadUntil(event, drained == null ? from.unsent() : drained, terms);
     } else {
       worker.schedule(this);
     }
@@ -529,6 +551,7 @@ final class Run {
   void append(Append.Builder builder) {
     var append = builder.build();
     if (wall.isCrossedBy(append)) {
+      heldAtTheWall = append.hasProgress() ? Reviewer.withoutEffects(append.getProgress()) : null;
       wall.pass(() -> send(append));
     } else {
       send(append);
@@ -536,6 +559,7 @@ final class Run {
   }
 
   private void send(Append append) {
+    heldAtTheWall = null;
     var pieces = AppendPieces.of(append);
     if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
       giveUpUnlessStale(Endings.TOO_LARGE);
@@ -631,6 +655,27 @@ final class Run {
 
   /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
   void unlessStale(Runnable stop) {
+    unlessStale(stop, this::retry);
+  }
+
+  /** The same at a missing grant. The execution is sound there, so it can be reviewed. */
+  void unlessStaleAtTheWall(Runnable stop) {
+    boolean stopsAReview = reviewer != null;
+    unlessStale(
+        stop,
+        (stopped, stale) -> {
+          if (stopsAReview || stopped.firstEventBehind(stale) >= stopped.reviewBefore()) {
+            retry(stopped, stale);
+            return;
+          }
+          var unsent = heldAtTheWall == null ? stopped.unsent() : heldAtTheWall;
+          reviewer =
+              new Reviewer(this, stopped, unsent, stale, Purpose.EFFECT, (_, _) -> stop.run());
+          reviewer.begin();
+        });
+  }
+
+  private void unlessStale(Runnable stop, BiConsumer<ExecutionHandle, List<Claim>> ifStale) {
     endReview();
     var stopped = execution;
     if (stopped == null || retrial.isAtOnePosition()) {
@@ -650,7 +695,7 @@ final class Run {
           finding -> {
             switch (finding) {
               case ClaimChecker.AreTrue _, ClaimChecker.WereTrue _ -> stop.run();
-              case ClaimChecker.Stale(var stale) -> retry(stopped, stale);
+              case ClaimChecker.Stale(var stale) -> ifStale.accept(stopped, stale);
               case ClaimChecker.TooCostly _ -> retryUnchecked.run();
             }
           };

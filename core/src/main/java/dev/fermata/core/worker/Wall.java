@@ -75,7 +75,7 @@ final class Wall {
   /** A false view may have led the program here. Without a grant, that view cannot be checked. */
   private void stopUnlessStale(String why) {
     var _ = isCrossedByCheck(run.claims());
-    judge(foreign, () -> run.unlessStale(() -> stop(why)), _ -> stop(why));
+    judge(foreign, () -> run.unlessStaleAtTheWall(() -> stop(why)), _ -> stop(why));
   }
 
   /** Nobody would resume a transaction, and its client waits. */

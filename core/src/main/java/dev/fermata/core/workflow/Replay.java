@@ -247,7 +247,9 @@ final class Replay {
         waits.add(
             new Waiting(
                 branch.number(),
-                wait instanceof Wait.Matching it && Inputs.listens(it) ? it.digest() : 0,
+                wait instanceof Wait.Matching it && (it.involvesSpace() || it.hasMailbox())
+                    ? it.digest()
+                    : 0,
                 call));
       }
     }

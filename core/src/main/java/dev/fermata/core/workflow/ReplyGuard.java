@@ -302,7 +302,11 @@ final class ReplyGuard {
       noteMessages(terms);
     }
     if (state.hasDoubt() || firstUnsaid != null) {
-      var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(terms != null);
+      // Only a review says which channels are data. What an earlier one has said still holds.
+      boolean knowsData =
+          terms != null
+              && (terms.hasPosition() || (wasBehind && state.getDoubt().getKnowsDataChannels()));
+      var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
         doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels();
       }

@@ -201,13 +201,11 @@ final class CallEntry {
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
-    call.getInvitesList().forEach(facts::addInvites);
+
     if (call.hasBusinessKey()) {
       facts.setBusinessKey(call.getBusinessKey());
     }
-    if (call.hasSaid()) {
-      facts.setSaid(call.getSaid());
-    }
+
     if (call.hasRestsOn()) {
       facts.setRestsOn(call.getRestsOn());
     }
@@ -241,16 +239,12 @@ final class CallEntry {
     if (kind == Intent.Kind.MESSAGE) {
       stored.setRead(read).setReply(reply);
     }
-    if (facts.getInvitesCount() > 0) {
-      stored.addAllInvites(facts.getInvitesList());
-    }
+
     // A call that has succeeded is never sent again.
     if (facts.hasBusinessKey() && (answer == null || answer.getKind() != Answer.Kind.VALUE)) {
       stored.setBusinessKey(facts.getBusinessKey());
     }
-    if (facts.hasSaid()) {
-      stored.setSaid(facts.getSaid());
-    }
+
     if (facts.hasRestsOn()) {
       stored.setRestsOn(facts.getRestsOn());
     }
