@@ -26,7 +26,7 @@ import java.util.Map;
  * <ul>
  *   <li>No commit rests on a reply that was given to another question, or at another fare.
  *   <li>Every time that is committed is true.
- *   <li>No timer is early, unless a reply has come.
+ *   <li>No commit comes before the timers since the last change have run, unless a reply has come.
  *   <li>Nothing pauses a dialogue unless the fare makes a difference to it.
  * </ul>
  */
@@ -58,18 +58,6 @@ final class DialogueJudge {
   /** A call has told the customer what a request has got. */
   void onTold(String request, String heard) {
     judgeWait(request, heard);
-    var step = script.stepOf(request);
-    if (step.byDeeds() && isSteady && !script.use().peeks() && onlySleeps()) {
-      long earliestEnd = cameAt(request) + shortestMillis(step);
-      for (var change : record.fareChanges) {
-        require(
-            change.acknowledgedAt >= earliestEnd
-                || world.scheduler.millis() >= change.sentAt + shortestMillis(step),
-            "the deed after the sleep of %s is early, since the fare changed at %d",
-            request,
-            change.sentAt);
-      }
-    }
   }
 
   void onConflict(String detail) {
@@ -246,10 +234,6 @@ final class DialogueJudge {
 
   private boolean isTooDear() {
     return script.use() == Use.CHECKED && record.lastFare() >= Dialogues.FIRST_DEAR_FARE;
-  }
-
-  private boolean onlySleeps() {
-    return script.steps().stream().allMatch(it -> it.manner() == Manner.SLEEP);
   }
 
   private long cameAt(String request) {

@@ -64,6 +64,7 @@ final class Repairs {
   /** Those in a conflict that it is about to settle. */
   private final Set<Submission> considered = new HashSet<>();
 
+  private final Set<Submission> waived = new HashSet<>();
   private final List<Submission> movable = new ArrayList<>();
   private final ReplyPauses replyPauses;
 
@@ -180,7 +181,9 @@ final class Repairs {
     return switch (order.submission.type()) {
       case TYPE -> mayBeReworded;
       case CorrespondenceModel.TYPE ->
-          Json.parse(order.submission.input(), Correspondence.Habit.class).quotes();
+          Json.parse(order.submission.input(), Correspondence.Habit.class).quotes()
+              // A waiver drops some letters, which renumbers the replies to the others.
+              || waived.contains(order);
       case ImprovisationModel.TYPE ->
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;
@@ -208,6 +211,7 @@ final class Repairs {
 
   private void resume(Submission order, Paused paused, Stamp stamp, boolean waives) {
     if (waives) {
+      waived.add(order);
       world.reach(CoveragePoint.WAIVER);
       world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
     }

@@ -47,7 +47,7 @@ public final class Seats {
 
   private static final Operation<Boast, Nod> BOAST =
       Operation.of(USHER, "boast", Nod.class).keyed().question();
-  private static final Channels<Seat> SEATS = Channels.named("seats", Seat.class);
+  private static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
   private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
 
   private Seats() {}
