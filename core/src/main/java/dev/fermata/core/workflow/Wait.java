@@ -2,6 +2,7 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Match;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
@@ -44,6 +45,19 @@ sealed interface Wait {
 
     boolean takesFromSpace() {
       return wants.stream().anyMatch(it -> it.shared() && it.takes());
+    }
+
+    /** Whether this want is for committed tuples whose channel is not declared as stock. */
+    boolean mayCarryAReply(int want) {
+      return wants.get(want).shared()
+          && form != Form.RESERVED
+          && !asked.isEmpty()
+          && !asked.get(want).pattern().channel().isStock();
+    }
+
+    /** Its channel, if it is a plain read of one. Otherwise null. */
+    @Nullable ChannelId onlyRead() {
+      return wants.size() == 1 && !wants.getFirst().takes() ? wants.getFirst().channel() : null;
     }
 
     boolean hasMailbox() {

@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.fermata.core.schema.Position;
 import org.junit.jupiter.api.Test;
 
 class PeeksTest {
@@ -29,7 +30,7 @@ class PeeksTest {
 
     assertThat(execution.run(0)).isInstanceOf(Pause.Yielded.class);
     assertThat(execution.needsCheck()).isTrue();
-    execution.checked();
+    execution.checked(Position.getDefaultInstance());
     assertThat(execution.drain().getIntentsList()).isEmpty();
     assertThat(((Pause.Reading) execution.run(0)).find().getPeek()).isTrue();
   }

@@ -64,8 +64,9 @@ final class Repairs {
   /** Those in a conflict that it is about to settle. */
   private final Set<Submission> considered = new HashSet<>();
 
+  private final Set<Submission> waived = new HashSet<>();
   private final List<Submission> movable = new ArrayList<>();
-  private final ReplyPauses replyPauses = new ReplyPauses();
+  private final ReplyPauses replyPauses;
 
   /** The first version was deployed at the first try, so no repeat of that can come later. */
   private boolean firstDeployIsOver;
@@ -79,6 +80,7 @@ final class Repairs {
     this.isRestored = isRestored;
     this.world = world;
     this.clients = clients;
+    replyPauses = new ReplyPauses(services);
     random = SeededRandom.of(world);
     interventionRate = random.pick(List.of(0.0, 0.2, 0.8));
   }
@@ -142,7 +144,7 @@ final class Repairs {
       }
       migrate(order);
     } else if (paused.getReason().equals(Conflicts.REASON)
-        && (mayConflict(order) || (isOverAReply(paused) && replyPauses.hasReason(order)))) {
+        && (mayConflict(order) || replyPauses.hasReason(order, paused))) {
       if (!held.contains(order) && considered.add(order)) {
         clients.later("a conflict", random.scale(1, 500), () -> settle(order, paused));
       }
@@ -179,15 +181,13 @@ final class Repairs {
     return switch (order.submission.type()) {
       case TYPE -> mayBeReworded;
       case CorrespondenceModel.TYPE ->
-          Json.parse(order.submission.input(), Correspondence.Habit.class).quotes();
+          Json.parse(order.submission.input(), Correspondence.Habit.class).quotes()
+              // A waiver drops some letters, which renumbers the replies to the others.
+              || waived.contains(order);
       case ImprovisationModel.TYPE ->
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;
     };
-  }
-
-  private static boolean isOverAReply(Paused paused) {
-    return paused.getDetail().contains(Conflicts.OVER_A_REPLY);
   }
 
   /** A plain resume must only lead to the same conflict. */
@@ -196,7 +196,7 @@ final class Repairs {
     if (order.outcome() != null || held.contains(order)) {
       return;
     }
-    if (order.submission.type().equals(TYPE) || random.chance(0.2)) {
+    if (order.submission.type().equals(TYPE) || (mayConflict(order) && random.chance(0.2))) {
       order.cancel();
       return;
     }
@@ -211,6 +211,7 @@ final class Repairs {
 
   private void resume(Submission order, Paused paused, Stamp stamp, boolean waives) {
     if (waives) {
+      waived.add(order);
       world.reach(CoveragePoint.WAIVER);
       world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
     }
@@ -221,7 +222,7 @@ final class Repairs {
                 .intervene(resume.ifPausedAs(Conflicts.REASON).stamped(stamp), then),
         outcome -> {
           if (waives
-              && isOverAReply(paused)
+              && ReplyPauses.isOverAReply(paused)
               && outcome instanceof Outcome.Done<Status>(var status)
               && status.getTookEffect()) {
             onWaivedOverAReply(order, paused);
@@ -231,7 +232,7 @@ final class Repairs {
 
   private void onWaivedOverAReply(Submission order, Paused paused) {
     world.reach(CoveragePoint.WAIVED_REPLY);
-    if (!replyPauses.countWaived(order) && !mayConflict(order)) {
+    if (!replyPauses.countEnded(order, paused) && !mayConflict(order)) {
       world.fail(
           Check.HONEST_ANSWERS,
           "%s was paused more often than its data changed: %s"
