@@ -16,6 +16,9 @@ that was busy with other work; the pages say which.
 | [Messages](messages.md) | Why a message is an answer and a reply a call, and what rewinds and migrations do to both |
 | [Messages and restarted timers](late-messages.md) | How a message keeps its place behind the timeouts that a rewind has undone |
 | [The transcript](transcript.md) | One check for all that reaches a rewound run, in place of the rules for late tuples and messages |
+| [Replay, retry or pause](replay-retry-or-pause.md) | The rule that replaced the transcript, so that no change of data alters what a person has approved |
+| [Judging rewinds](judging-rewinds.md) | The model of that rule with each option that lost, the simulation's oracle, and the planted bugs that it catches |
+| [Peek](peek.md) | Looking without binding: what a peek sees, how it is recorded, and where a message's time is kept |
 | [The order of questions](order-of-questions.md) | How a reply that no run has had keeps its question |
 | [The order of arrival](order-of-arrival.md) | Positions for tuples and for the inputs of a home |
 | [What a migration compares](what-a-migration-compares.md) | One rule, and who checks each part of it |
@@ -131,9 +134,12 @@ that was busy with other work; the pages say which.
 | [One page for each bug](bugs/) | The bugs found since `ed741bd2`: cause, fix, test, cost and review |
 | [What the fixes cost](cost-of-the-fixes.md) | The purchase, before and after them |
 | [Honest checks](honest-checks.md) | Checks that could not fail, features that met no fault, and documents that disagreed |
+| [Judging repeats](judging-repeats.md) | How the checker judges a repeated call when its service is overloaded |
 | [An attempt to refute the assumptions](limits/outside-witness.md) | Which proofs held, and what a witness could add |
 | [The promises](promises.md) and [their checks](checks/) | The list that was frozen at `ed741bd2`, and the verdicts on it |
 | [A fresh reading](fresh-reading.md) | What someone new to the code found in it, and what was left alone |
+| [Splitting `core`](splitting-core.md) | A script that makes nine modules of one |
+| [Stored names](stored-names.md) | How the classes that checkpoints name can move |
 | [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |
 
 | Running it | |
@@ -144,6 +150,9 @@ that was busy with other work; the pages say which.
 | [Pausing and migrating](migration.md) | Giving a fix to a workflow that waits, without repeating a call; malformed tuples; lists |
 | [Conflicts before production](conflicts-before-production.md) | The test kit changes each match; a consumer sets paused runs aside; a failed branch is shown |
 | [Values and JSON](values-and-json.md) | Decimals, sets, encodings with versions, and fields that an old program does not know |
+| [Changed records](changed-records.md) | Why a deploy refuses a record that hides stored tuples, and why a workflow also pauses |
+| [Keys with effects](keys-with-effects.md) | How a checkpoint or a fork stays unnoticed by `hashCode` and comparators, and what that costs |
+| [OAuth](oauth.md) | Why a line must say whether nodes share a token, and where the client departed from the RFCs |
 | [Locking the doors](locking-the-doors.md) | TLS, tokens and fuzzing |
 | [Tracing and audit](tracing-and-audit.md) | Span ids without storing them; the audit log; reloading certificates |
 | [A Java team's stack](java-stack.md) | The client's JSON and routing, Maven artifacts, the Spring starter, TypeScript and containers |
@@ -160,4 +169,6 @@ that was busy with other work; the pages say which.
 | [Backup](backup.md) | A cut at one position |
 | [The archive](archive.md) | A backup that goes on, a standby, and deeds that wait for a cut |
 | [One cluster acts at a time](archive-lease.md) | The lease, and why every cluster with an archive pays for it |
+| [A backup or a standby](backup-or-standby.md) | One gate holds all answers until the archive has them, and what that adds to an ack |
+| [Proving disks](proving-disks.md) | Marks, a marked token store and the operator; what was deleted, and what that costs |
 | [Rehearsals](rehearsals.md) | The README, the runbook and the alerts, followed to the letter |
