@@ -4,11 +4,13 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
 /** The fix of {@link Careless}. */
 final class Careful {
+  @SkipsMalformed
   record Note(int lines) {}
 
   static final Channels<Note> NOTES = Channels.named("notes", Note.class);

@@ -3,11 +3,13 @@ package dev.fermata.cli.console;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
 /** Expects neither its call nor its branch to fail. */
 final class Careless {
+  @SkipsMalformed
   record Note(int lines) {}
 
   static final Channels<Note> NOTES = Channels.named("notes", Note.class);

@@ -3,6 +3,7 @@ package dev.fermata.cli.contract;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
+import dev.fermata.api.SkipsMalformed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
@@ -12,6 +13,7 @@ public final class BuggyRefund {
 
   record Verdict(boolean approved) {}
 
+  @SkipsMalformed
   record Voucher(int cents) {}
 
   static final Operation<Refund, Verdict> APPROVE =
