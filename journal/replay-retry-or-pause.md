@@ -85,4 +85,5 @@ Only a run that has matched on a channel which is not stock pays for that positi
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
 - A look for copies of one exact tuple is no reply, unless it follows a timer. It has the shape of counted stock and of the check in line 5.
 - Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
-- The review is not smaller than the transcript was. See the end of this page.
+- The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored.
+  The estimate of 1,100 new lines had left out the guard, the dating of tuples and the order of old answers.

@@ -158,9 +158,8 @@ final class Replay {
         && said == other.said
         && interpreter.outputs().hash() == other.interpreter.outputs().hash()
         && position() == other.position()
-        && (hasEnded() && other.hasEnded()
-            ? stop == null || other.stop != null
-            : hasEnded() == other.hasEnded() && waits().equals(other.waits()));
+        && hasEnded() == other.hasEnded()
+&& (hasEnded() ? (stop == null || other.stop != null) : waits().equals(other.waits()));
   }
 
   /** Whether both commit the same result, takes, puts and later actions, or stop alike. */
