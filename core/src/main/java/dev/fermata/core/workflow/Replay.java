@@ -159,7 +159,7 @@ final class Replay {
         && interpreter.outputs().hash() == other.interpreter.outputs().hash()
         && position() == other.position()
         && hasEnded() == other.hasEnded()
-&& (hasEnded() ? (stop == null || other.stop != null) : waits().equals(other.waits()));
+        && (hasEnded() ? (stop == null || other.stop != null) : waits().equals(other.waits()));
   }
 
   /** Whether both commit the same result, takes, puts and later actions, or stop alike. */
