@@ -27,7 +27,7 @@ The home keeps the last failure with the call, since the next sender may be anot
 | Keep the excuse for lag | It turns the rule off exactly when it is most needed. |
 | Believe every reason | A node that drops a response and calls that a loss would pass. |
 | Put a time on every request | Every first attempt would pay for it. |
-| Give the stubs their own cores in `ChaosIT` | The suite pins no other class, so those cores would not be the stubs' own. Pinning the nodes changes how many lanes they have, and so the test's workload. The run below passes without it. `chaos --driver-cores` does it by hand. |
+| Give the stubs their own cores in `ChaosIT` | The suite pins no other class, so those cores would not be the stubs' own. Pinning the nodes changes how many lanes they have, and so the test's workload. The runs below pass without it. `chaos --driver-cores` does it by hand. |
 
 **A wrong first version** accepted `silence` whenever the response had not left 3 s earlier. A node that gets a response, drops it and claims a silence at once would have passed, which the old rule caught.
 So the header also has `waited`. We found that while writing the planted flaw.
@@ -46,9 +46,10 @@ HOG_CORES=22 journal/experiments/repeats/overload-chaos.sh 20-22 FOLDER 200 25 2
 | Build | Requests | Repeats after `silence` | Longest lag of a repeat | `FETCHED_ONCE` without reasons | With them |
 | --- | --- | --- | --- | --- | --- |
 | Sound, before `waited` was added | 61,761 | 1,452 | 12.8 s | 1,248 | 0, and every promise held |
+| Sound, as it is now | 31,992 | 949 | 7.2 s | 557 | 0, and every promise held |
 | With [two planted flaws](experiments/repeats/second-fetch.patch) | 44,752 | 1,121 | 13.6 s | 807 | 426, all planted |
 
-| Repeats in the second run | Caught | Passed |
+| Repeats in the last run | Caught | Passed |
 | --- | --- | --- |
 | Planted: the response is dropped, with a claim of silence | 201, of which 13 were read over 1 s late | 0 |
 | Planted: a recorded answer is fetched again 9 s later | 225, of which 18 were read over 1 s late | 4 |
