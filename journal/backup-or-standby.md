@@ -82,3 +82,4 @@ A hundred cuts a second needed three more changes.
 
 The simulation's negative seeds draw a mode, and a quarter of them switch it under faults. Whenever the archive allows a promotion, `PromotionCheck` demands every outcome, read and page of the feed that a client had before the loss. The story `Succession` now demands every 202 too, also when the old cluster is cut off from its store.
 The planted bugs are `standby-holds-no-answer`, `answer-before-its-cut`, `deed-before-its-cut` and `backup-is-promoted`.
+The simulation no longer catches `lease-never-runs-out`, since the gate stops such a cluster too. `FenceTest` does.

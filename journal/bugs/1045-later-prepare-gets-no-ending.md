@@ -17,6 +17,8 @@ So only whoever knows that the old cluster is gone, and what it told its clients
 **That is no proof for an archive**, as a second reader noted: that `restore` fences nobody is a choice. Once the old cluster is fenced, its later cuts name each prepare, and show whether a confirm can have left.
 The fix left to try is to end them from there. A promotion does just that, but a restore to an earlier cut does not.
 
+That holds only for [a standby](../backup-or-standby.md), since no prepare waits for a backup. It was not built. It needs a replay of the later log to find the open prepares, and a flag, because a drill must not fence.
+
 **Test.** `RestoredPreparesTest.aPrepareFromAfterThatPointIsEnded`, which is expected to fail. The simulation demands such endings only after a promotion.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).
