@@ -76,3 +76,8 @@ a later attempt had succeeded. It read the good token and replaced it. The compa
 
 The read and the write are now separate steps, and only a caller that is still waiting takes the second. `EvictionTest.anAttemptThatWasGivenUpDoesNotReplaceALaterToken` pins it.
 On real nodes it takes a process that is frozen before the read, beside a successor under the same id.
+
+## Wrong on the way
+
+At first only a blank node said whether it had a store. With three rival foundings on a lossy network, a node that had just got its view then seemed to have none, and a founding was refused (3 of 8 seeds of
+`FoundingTest.soTheyDoWithATokenStore`). Every answer says it now.

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedSplitTest {
   private static final int KEYS = 20;
 
-  private final Fleet fleet = Fleet.founded(1, 5, 1, 5);
+  private Fleet fleet = Fleet.founded(1, 5, 1, 5);
 
   @ParameterizedTest
   @ValueSource(strings = {"n3", "n2 n3"})
@@ -61,9 +61,13 @@ class MissedSplitTest {
     assertAllKeysAreThere();
   }
 
-  /** As for an older shard, all voters are needed then, but only one has lost data. */
+  /**
+   * As for an older shard, all voters and the token store are needed then, but only one has lost
+   * data.
+   */
   @Test
   void afterARebootTheyAreStillNoLostDisks() {
+    fleet = Fleet.withTokenStore(5, 1);
     splitWithoutTwo();
     fleet.wipe("n3");
     Stream.of("n4", "n5").forEach(node -> fleet.machines.get(node).disk.cutPower());

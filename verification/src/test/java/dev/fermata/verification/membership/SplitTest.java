@@ -179,10 +179,10 @@ class SplitTest {
     splitWithoutAndTakeBack(nodes.subList(0, 1), 2);
   }
 
-  /** A group of three gets keys only once it has dropped the dead voter, as the others have. */
+  /** A group of three gets keys only once it has left the dead voter out, as the others have. */
   @Test
   void aShardThatBeganWithoutANodeSurvivesAPowerCutOfAnother() {
-    begin(Fleet.founded(1, 3, 1, 3), 100);
+    begin(Fleet.withTokenStore(3, 1), 100);
     var nodes = followers(2);
     fleet.cutOff.add(nodes.getFirst());
     reshard(2);
