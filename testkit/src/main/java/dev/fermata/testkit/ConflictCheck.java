@@ -25,19 +25,6 @@ final class ConflictCheck {
   /** A loop over a thousand tuples does nothing new after its first few. */
   private static final int MAX_CLAIMS_OF_A_NAME = 8;
 
-  private static final String PAUSED =
-      """
-      %s would be paused as conflict, if just before its end somebody %s.
-      %s
-      If nobody can do that, name the channel in changingEachMatch.""";
-
-  private static final String LATE =
-      """
-      %s would expire %s late, if just before its end somebody %s.
-      %s: No reply has come, so this wait would start again, since a timer is never early.
-      To keep its time, peek at that channel, or fix the deadline before the read. If a change \
-      there is meant to restart the wait, name the channel in changingEachMatch.""";
-
   /** What a rival commits, and the words for it. */
   private record Rival(List<Delta> deltas, String text) {}
 
@@ -72,10 +59,21 @@ final class ConflictCheck {
         switch (harm.orElse(null)) {
           case null -> {}
           case Harm.Paused(var detail) ->
-              throw new AssertionError(PAUSED.formatted(id, rival.text(), detail));
+              throw new AssertionError(
+                  """
+      %s would be paused as conflict, if just before its end somebody %s.
+      %s
+      If nobody can do that, name the channel in changingEachMatch."""
+                      .formatted(id, rival.text(), detail));
           case Harm.Late(var by, var where) -> {
             if (!takesFrom(claim.getPattern().getChannel(), program, export)) {
-              throw new AssertionError(LATE.formatted(id, by, rival.text(), where));
+              throw new AssertionError(
+                  """
+      %s would expire %s late, if just before its end somebody %s.
+      %s: No reply has come, so this wait would start again, since a timer is never early.
+      To keep its time, peek at that channel, or fix the deadline before the read. If a change \
+      there is meant to restart the wait, name the channel in changingEachMatch."""
+                      .formatted(id, by, rival.text(), where));
             }
           }
         }
