@@ -62,7 +62,7 @@ public final class ResumeCommand implements Callable<Integer> {
               + " that the pause names. The replies that they have had then count for those values.")
   private boolean accept;
 
-  @Spec private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
   @Mixin private Output output = new Output();
