@@ -60,3 +60,45 @@ Each of the three changes is needed. Taken literally they were not enough, becau
   The judge no longer counts such a tuple, under any rule.
 
 The model has no swaps, checkpoints, failovers, migrations or waivers. The simulation has those.
+
+## The simulation's oracle
+
+Each generated dialogue ignores, buys, checks, peeks at or pins a fare that changes. Some also take a seat that a rival wants, or debit a balance.
+Replies are messages, tuples or posted answers. `DialogueJudge` sees only the script and what the outside world has sent and received, with the times. It demands that:
+
+- no commit rests on a reply to another question, or on one that was acknowledged before the fare changed;
+- each committed clock reading lies between the request and the call that tells of its reply, and each `receivedAt` between the sending and its acknowledgement;
+- without a reply, no commit comes before the timers since the last change have run;
+- only a dialogue to which the fare matters is paused, and only after a reply or a changed deed.
+
+Under the old rule 19 of the first 80 seeds fail: 16 with a false time, and 3 that bought on an earlier reply.
+
+It and the older checkers then found these in the first versions of the new rule.
+
+| What happened | Seeds that showed it |
+| --- | --- |
+| **A wait that had timed out got the reply to a later question,** since the retry took its channel for data | 3 of 280 |
+| A waiver did not end a pause at a reply | 1 of 80 |
+| A waiver did not cover the replies to the messages that it dropped | 24 of 80 |
+| A hot counter was paused at its second conflict | 1 of 300 |
+| A work queue was paused, since the jobs that a retry took counted as replies | 2 of 80 |
+| A rename and a new balance together paused a debit | 1 of 60 |
+| A rename retried a workflow that had listened, because it was asleep just then | 3 of 300 |
+| A rename paused an approved order that had met a missing grant | 5 of 300 |
+
+One demand was wrong. The oracle first wanted the deed after a sleep to wait if the fare had changed during that sleep, and 6 of 300 seeds failed.
+But a call is checked only against what the run has newly observed, as it was before. So such a change is not noticed until the commit, and the deed leaves on time by the old fare.
+The model assumes that every change is noticed at once, so its column "early deed" holds only for changes that are noticed. A program that must not act on a stale heartbeat has to match again after its sleep.
+
+## Planted bugs
+
+| Line of the rule | Patch | First seed that fails | Check |
+| --- | --- | --- | --- |
+| 1, the replay | `replay-reads-the-clock-anew` | 1 | `FINISHES` |
+| 2, it stands | `replay-ignores-its-commit` | 5 | `REPLIES` |
+| | `swap-for-a-newer-tuple` | 3 | `REPLIES` |
+| | `replay-never-stands` | 1 | `HONEST_ANSWERS` |
+| 3, the retry | `replay-keeps-old-timers` | 78 | `REPLIES` |
+| 4, the pause | `posted-answer-is-no-reply` | 24 | `REPLIES` |
+| | `reply-goes-to-any-wait` | 77 | `REPLIES` |
+| 5, peek and pin | `pin-pauses` | 7 | `REPLIES` |

@@ -62,6 +62,21 @@ final class Ambiguities {
     return questions.getFirst();
   }
 
+  /** It says nothing before its first wait. Returns the wait that has got the reply. */
+  @Workflow
+  static String listensBeforeItAsks(Flow flow, Text unused) {
+    int cents = flow.read(PRICES).cents();
+    if (flow.take(REPLIES.at(""), Duration.ofMinutes(5)).isPresent()) {
+      return "unasked at " + cents;
+    }
+    flow.call(MAIL.question(), new Text("confirm at " + cents + "?"));
+    flow.call(HOLD, unused);
+    flow.tryRead(REPLIES.at("other"));
+    flow.call(MAIL.question(), new Text("still there?"));
+    flow.take(REPLIES.at(""));
+    return "confirmed at " + cents;
+  }
+
   @Workflow
   static String pollsUntilADeadline(Flow flow, Text unused) {
     var due = flow.now().plus(Duration.ofMinutes(10));

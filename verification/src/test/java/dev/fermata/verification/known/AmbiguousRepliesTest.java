@@ -49,6 +49,18 @@ class AmbiguousRepliesTest {
   }
 
   @Test
+  void aWaitThatHadTimedOutDoesNotGetTheReplyToALaterQuestion() {
+    var run = start("listensBeforeItAsks", "");
+    cluster.skip(ofMinutes(6));
+    raiseThePrice();
+    desk.next().answer(YES);
+    cluster.skip(ofMinutes(1));
+    cluster.put(REPLIES.at(""), YES);
+
+    assertThat(run.paused().getDetail()).contains(Conflicts.OVER_A_REPLY);
+  }
+
+  @Test
   void aLoopThatPollsUntilADeadlineKeepsItsReplyOnceThatHasPassed() {
     var run = start("pollsUntilADeadline", "");
     cluster.skip(ofMinutes(6));

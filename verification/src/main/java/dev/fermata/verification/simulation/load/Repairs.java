@@ -64,7 +64,7 @@ final class Repairs {
   /** Those in a conflict that it is about to settle. */
   private final Set<Submission> considered = new HashSet<>();
 
-  private final Set<Submission> waived = new HashSet<>();
+  private final Set<String> waived = new HashSet<>();
   private final List<Submission> movable = new ArrayList<>();
   private final ReplyPauses replyPauses;
 
@@ -85,9 +85,10 @@ final class Repairs {
     interventionRate = random.pick(List.of(0.0, 0.2, 0.8));
   }
 
-  /** A backup may hold any version that the old cluster was given. */
+  /** A backup may hold any version that the old cluster was given, and any of its waivers. */
   void takeOverFrom(Repairs old) {
     mayBeReworded = old.mayBeReworded;
+    waived.addAll(old.waived);
   }
 
   void open() {
@@ -183,7 +184,7 @@ final class Repairs {
       case CorrespondenceModel.TYPE ->
           Json.parse(order.submission.input(), Correspondence.Habit.class).quotes()
               // A waiver drops some letters, which renumbers the replies to the others.
-              || waived.contains(order);
+              || waived.contains(order.id);
       case ImprovisationModel.TYPE ->
           !Json.parse(order.submission.input(), Improvisations.Score.class).tame();
       default -> false;
@@ -211,7 +212,7 @@ final class Repairs {
 
   private void resume(Submission order, Paused paused, Stamp stamp, boolean waives) {
     if (waives) {
-      waived.add(order);
+      waived.add(order.id);
       world.reach(CoveragePoint.WAIVER);
       world.record(new Event.Waiver(order.submission.workflow(), world.micros()));
     }
