@@ -18,6 +18,7 @@ import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.schema.NodeRecord;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
@@ -152,7 +153,7 @@ class OldReleasesIT {
     expectWhatClientsSaw();
     expectATimerToKeepItsDeadline();
     expectParkedWorkflowsToGoOn();
-    expectRewindsToRepeatNothing();
+    expectRewindsToRepeatNothing(release);
     expectAnOwedDeedToPause();
     expectOtherBytesToPause(release);
     if (WITH_NAMESPACES.contains(release)) {
@@ -220,13 +221,20 @@ class OldReleasesIT {
   }
 
   /** Some were rewound by the release, and the others are rewound now. */
-  private void expectRewindsToRepeatNothing() {
+  private void expectRewindsToRepeatNothing(String release) {
     for (var id : List.of("stale", "stale-checkpointed")) {
       var raise = new Transaction().take("prices", id, Map.of(), 1);
       client.transact("raise-" + id, raise.put("prices", id, Map.of("amount", 2), 1));
     }
     List.of("rewound", "rewound-checkpointed", "stale", "stale-checkpointed")
         .forEach(this::approve);
+    if (!release.equals("804cb734")) {
+      // Those releases kept no record of what a rewind had cut off.
+      waive("rewound", Conflicts.OVER_A_REPLY);
+      waive("rewound-checkpointed", Conflicts.OVER_A_REPLY);
+    }
+    waive("stale", Conflicts.OVER_A_CHANGE);
+    waive("stale-checkpointed", Conflicts.OVER_A_CHANGE);
 
     assertThat(result("rewound")).isEqualTo("old-quote 0 old-pay old-yes yes at 2");
     assertThat(result("rewound-checkpointed"))
@@ -249,8 +257,19 @@ class OldReleasesIT {
     approve("owing");
     assertThat(settled("owing").paused().reason()).isEqualTo("conflict");
 
-    client.admin().waive("owing");
+    // One waiver each for the changed match, the posted approval and the owed payment, at most.
+    for (int waivers = 0; waivers < 3 && settled("owing").running(); waivers++) {
+      waive("owing", "Nothing was committed");
+    }
     assertThat(result("owing")).isEqualTo("yes");
+  }
+
+  private void waive(String id, String why) {
+    var status = settled(id);
+    assertThat(status.paused()).as("%s", status).isNotNull();
+    assertThat(status.paused().reason()).isEqualTo("conflict");
+    assertThat(status.paused().detail()).contains(why);
+    client.admin().waive(id);
   }
 
   /** It keeps the answer that woke it, and goes on under code that makes the old bytes. */
