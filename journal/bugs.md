@@ -241,3 +241,22 @@ No result was wrong in these. The nodes had 6 cores.
 
 - `bench reshard --variant hasty-deaths`, which kills a second node before the first is back, had a p99 of 63 s. Another run had 2.4 s.
 - `bench soak` had a p99 of 445 ms at only 250 purchases a second.
+
+## Fixed since `804cb734`
+
+| Bugs | Where the cure is described |
+| --- | --- |
+| 1000, 1001, 1403, 1406 | [Replay, retry or pause](replay-retry-or-pause.md) |
+| 1047, 1460; and 1046, which is now the stated price of a standby | [A backup or a standby](backup-or-standby.md) |
+| 5, 61, 1108, 1523, old disks of members that have left, and seed 910201070 | [Proving disks](proving-disks.md) |
+| 1084, 1316, 1550, 1625, 1663, 1920, 1960 | Their pages in [bugs/](bugs/) |
+| Seed -910299944 | [A promotion meets an old view](bugs/promotion-meets-an-old-view.md) |
+| A record that gained a `long` hid every stored tuple | [Its page](bugs/new-field-hides-tuples.md) |
+| A list left out a shard that was splitting | [Its page](bugs/list-during-a-split.md) |
+| An append-only audit file lost records | [Its page](bugs/append-only-audit-file.md) |
+| A log that nobody read stopped the cluster | [Its page](bugs/a-lane-waits-for-the-log.md) |
+| Names resolved otherwise than for every other program | [Its page](bugs/names-resolve-differently.md) |
+| Ordinary key files were refused | [Its page](bugs/ordinary-key-files.md) |
+| A distant worker never sent its calls | [Late requests](late-requests.md#a-sender-that-is-too-far-away) |
+
+803 and 1492 are now stated limits, since no runtime can prevent them.

@@ -1033,3 +1033,223 @@ By a model that wrote none of them, from the diffs alone.
 | `Repeats.java` | It subtracts the stub's lag | **Looser,** for a sound reason, but with no cap |
 | `booking-forgeries.mjs`, `BackupClient.java`, `TicketWatch.java` | More forgeries, blank lines, and an excuse removed | As strict, or stricter |
 | `OldAttemptsIT`, for [1640](bugs/1640-upgrade-forgets-a-withdrawal.md) | The tuple with a keyed deed must pause as `already-sent`, and is paid once after a resume | Stricter on safety. **Looser on progress:** it went on by itself, but the old release did not store whether that is safe |
+
+## The changes since 804cb734
+
+Each author has listed what their change made a test demand. The second readings follow the lists.
+
+### A backup or a standby
+
+`Region.archived` now starts a standby, and `Region.told`/`toClient` pass the gate as a client does. `Region`'s other helpers look inside the cluster, so the tests that use them are unchanged.
+
+| Test | It demanded | It demands now, and why that is as strict |
+| --- | --- | --- |
+| `FenceTest.aPromotionLosesNoAcknowledgedCommit` (known bug) | An ack while the store is down, which survives | In `ArchiveModesTest`: the acked commit survives, and with the store down there is no ack. Both were impossible together. `nothingShowsWhatTheArchiveLacks` adds reads, statuses, 409s and questions |
+| `FenceTest.aShortOutageOfTheStoreStopsNoCommitEvenWithAFailover` | A commit after 20 s without the store, and a failover | `ArchiveModesTest.aBackupDelaysNothingWhileItsStoreIsAway`: the same for a backup, after 11 minutes, with reads, deeds and a split |
+| `ArchiveTest.onlyDeedsWaitWhileTheStoreIsFull` | Questions and commits go on, and deeds wait | Renamed `allCallsWait…`: under a standby no call leaves. What went on is demanded of a backup, in the test above |
+| `FenceTest.aClusterThatMakesNoCutStopsTakingWritesUntilItDoes`, `aPromotionThatIsKnownToLoseCommitsIsRefused` | The loss is bounded to ten minutes, and announced | Deleted with those features. `nothingShowsWhatTheArchiveLacks` demands no loss at all |
+| `FenceTest.aClusterOfAReleaseWithNoLeaseIsNotCalledFenced` | Such a promotion claims no fence | It is refused: `OldReleasesIT.itsArchiveIsRestored` (was `…IsPromoted`), which then demands the same data from `restore --last-state` |
+| `ArchiveTest.aPromotionPausesOnlyBeforeTheDeedsOfWaivedServices`, `aPromotionRepeatsNoAfterCommitCallOfAWaivedService` | Deeds that left unarchived are not repeated | Deleted with `--waive`. `ArchiveModesTest.aBackupIsNeverPromotedAndItsRestoreRepeatsNoDeed` demands it of both kinds of deed |
+| `FenceTest.oneThatHasLeftIsNot`, `ArchiveTest.newLeadersGoOnFromTheLog…` | Used waived services | Use a backup; the same assertions |
+| `FenceTest.aClusterThatCannotSeeItsFenceHasStopped…` | No ack, read or call after the wait, with waived services | The same through the gate. The new `alsoIfItsCallsOnlyWaitForTheirRate` covers the calls that only the lease stops |
+| `FenceTest.aCopyOfTheStoreProvesNothing`, `aSlowClockDoesNotHideAStopByForce`, `StalledArchiveTest.aPromotionPausesIf…ForcedStop`, `DamagedArchiveTest.aPromotionWithoutTheLastCutPauses` | A doubt, and paused workflows | The promotion is refused, and (but for the slow clock) a restore pauses as before. `aClusterThatWentOnByForce…` fences with `--never-forced` |
+| `StalledArchiveTest.aShardWithNoLeaderHoldsNoOtherShardsDeed` (known bug) | The deed leaves | `ArchiveModesTest.aShardWithNoLeaderHoldsUpTheOthersOnlyUnderAStandby`: it leaves under a backup, and by the decision waits under a standby |
+| `ArchiveTest.aPromotionKeepsAPrefix…`, `RegionLossIT`, the audit scene `promotion`, the story `Succession` | Acks below the cut survive | Every ack survives, at its position. `RegionLossIT` adds 202s and receipts of answers |
+| `SplitBrainTest`, `MessageFaultsTest.sendersWhoWait…`, the simulation's `Clients` | Took answers from the service | Take them through the gate, as the gateway does |
+| `StandbyTest.oneThatFollowsItsClusterToANewArchive…`, `ArchiveTest.aGapInTheLog…`, `ArchiveRestoreTest.aStandbyThatIsAhead…` | | Only the set-up: they ask for a standby |
+| `ArchiveUpkeepTest.logsStayBounded…` | Bounded logs under 500 writes with a full store, then a promotion | The same, with the archive a backup during the outage, since a stalled standby now refuses starts |
+| `ArchiveTest.allCallsWait…`, its end | Repeated the start as soon as the store was back | Waits for the same commit without that repeat, which gets 429 until the first cut |
+| Planted `lease-never-runs-out` | Caught by the simulation | Moved to `missed/`, and caught by `FenceTest`. The gate hides it from the simulation |
+| Planted `reply-before-its-cut`, `promotion-hides-its-loss` | Broke deleted code | Replaced by `answer-before-its-cut`, `standby-holds-no-answer` and `backup-is-promoted` |
+
+### Proving disks
+
+| Test | It demanded | It demands now, and why that is as strict |
+| --- | --- | --- |
+| `AssumptionsTest`: T1, 1523, 5 and 61, and their variants | Expected failures | Moved to `OldDisksTest` and `MinoritiesTest`, unmarked. They demand that no read is answered, and the reason in the status. |
+| `EvictionsTest.andTheLossOfAllWhoWereUpAtThatStop` (1108), `withTwoOfFiveDown…` | One shard; the first was expected to fail | Unmarked, still without a store, with four shards like their neighbours. A stop no longer takes a second, so one shard gave 44 writes where `Load` demands over 50. That limit is unchanged. |
+| `AbsenceTest`, `EvictionsTest.theFirstOfTwoReturns` and `oneLosesPower…`, `MinoritiesTest.soDoesABlankNode…`, `AssumptionsTest.twoOfThreeServeAfterAPowerCutOfAll` | Service without a store | The same faults and demands with a store. Without one the decision is to wait, which `NoStoreTest` demands. |
+| `MinoritiesTest.aBlankNodeCuresALossWhileAnotherIsDropped` | A wait, and then service | Service at once. |
+| `ThreeOfFiveTest.theySayWhomTheyAwait…` | A blank node ends the wait | Without a store it also takes the operator's trust. |
+| `LoneVoterTest` (21 cases), `GroupReconcilerTest.aLoneVoterReports…`, `MovingTest.aClusterMovesToEntirelyNewMachines` with one replica, one line of `PoisonTest`, the audit's `lone-voters` | One replica on several nodes | Deleted with that set-up. `SafeSetupTest` demands its refusal, and `OldDisksTest` that an existing one waits after a reboot. Other tests of `Fleet` with one replica on several nodes are unchanged, and run on a cluster as earlier releases founded it. |
+| `NewcomerTest` | A cluster of one node grows | Three members with three replicas, all of which are cut from the newcomer and replaced. The bound on packets is still 20 for each member. |
+| `OneReplicaIT.twoNodesMustAskForIt` | `--replicas 1` is accepted on two nodes | It is refused. |
+| `replication`'s `Script` and so most of its tests, `MembershipFaults`, `SlowSyncsTest` | No store | A store, with the same stories and demands. |
+| `Simulation`, `MachineWalk` | No store, and healing with no operator | Two seeds of three have a store. The others, and `EvictionWalk`'s seeds without one, get an operator after the faults, who trusts only a sound disk whose status asks for it. **Looser on progress,** by the decision. Safety is judged as before. |
+| `MajorityWalk` without a store | One of a bare majority may be evicted | Only where the others can admit it. **Looser on progress,** by the decision. |
+| `RulesTest`: five rules about peers' tokens; nine cases of `RebootTest`, two of `SoundMajorityTest`, two of `TrustedDiskTest`, one of `ReplacementTest`; halves of `EvictionTest.thatIncludes…` and `SoundMajorityTest.aStopDuringARedemption…`; the planted `old-holder-keeps-tokens` | Peers' tokens, dropped voters, `--trust-disk-after` | Deleted with those mechanisms. The other rules about tokens and proxies have the same stories against the store, and each still loses a write without its rule. |
+| `EvictionTest.peersDoWhatAStoreThatIsAwayCannot`, `TwoSurvivorsTest.afterACleanStopOfAnother…` | A peer takes the token that the store misses | The node keeps its mark; a rebooted one waits. **Looser on progress.** |
+| The whole-cluster simulation | Shapes of one replica had up to five nodes; no operator after a power cut | They have one node, and add none. In seeds without a store the operator trusts a sound disk whose status asks for it, once two machines have lost their proof. Its excuses for holders of tokens and for lone voters are gone. |
+| `ContainersIT`, `KubernetesIT` | The chart without a store | With one, as a folder; and with `noTokenStore=true`. |
+| `SplitTest.aShardThatBeganWithoutANodeSurvivesAPowerCutOfAnother`, `MissedSplitTest.afterARebootTheyAreStillNoLostDisks` | Service without a store | The same faults and demands with a store. |
+
+### Calls, OAuth and repeats
+
+| Test | It demanded | It demands now, and why that is as strict |
+| --- | --- | --- |
+| `OpenCallBugsTest.aServicesOwnProxyDoesNotRepeatAOnceCall` (1084, expected to fail), deleted | One arrival behind nginx of a once `DELETE`, which the test gave straight to the transport | `RepeatableMethodsTest`: no such call reaches the transport, whether a deploy sees it, does not see it, or it is already recorded. |
+| `OpenCallBugsTest.aOnceCallDoesNotPayForLearningThatTokensAreBound` (1625, expected to fail), replaced | 200 for a second node's first once call, with a line that has no `tokens=` | `BoundTokensTest` demands the same 200 with `tokens=per-node`, and that a line without the word sends nothing. `OAuthLineTest` demands its refusal at the start. |
+| `OpenCallBugsTest`, the two tests of 1492 | The same | They are `ClosingPortTest`, with the same bodies. `@KnownBug` is now `@Assumption`. |
+| `SingleTokenServerTest.aRetryBorrowsNoTokenIfAllBorrowedOnesWereRejected` and `aRetryAtANodeWithNoTokenIsNotUsedUpByABorrowedOne`, deleted | That a keyed call survives the learning, after a 401 | The learning is deleted. `BoundTokensTest` allows no 401 at all. |
+| The rest of `SingleTokenServerTest`, and `WireMockIT` | | The same. Their `oauth` line has `tokens=shared`. |
+| `LoopWatchTest`, `CheckerTest.aLateRepeatMayHaveLainUnreadAtItsService` and `butOnlyForAsLongAsThatWasBehind`, deleted | That a late repeat is excused for as long as its stub was behind | The excuse is deleted. Nine tests in `CheckerTest` judge by the time of writing and the reason, and two in `StubsTest` cover the recording. |
+| The checker's `Repeats` | Lateness by the time of reading, less the stub's lag. A repeat needed a dealt fault, a dropped connection or a retried status. | **Stricter:** no excuse for lag, and a fault must begin before the repeat was written. **Accepted anew:** a repeat after `silence`, if its attempt had waited 8.5 s and the stub had not responded 3 s before the node gave up, or never read that attempt. The time for which a fault can have lost a response now ends 3 s after that response really left, and not after it was due. judging-repeats.md has the runs. |
+| `LateSendsTest`, `OddServicesTest`, `FullListenQueueTest`, `MovedServiceTest`, `SilentServicesTest`, `RealServersTest`, `ServiceCredentialsTest`, `ScriptedCluster` | | Only the signatures that they call have changed. |
+
+### Participants, records and keys with effects
+
+| Test | It demanded | It demands now, and why that is as strict |
+| --- | --- | --- |
+| `ManagersIT`, rows `advised` and `advisedPlainly` | A yes, with the tenant that the advice chose | A refusal with 500, and no entry. The set-up is refused now, and `TenantsIT` shows that both cures debit. Their bean is lazy, or the application would not start. |
+| `OpenCheckpointBugsTest.aKeyIsHashedOnlyWhenTheProgramAsks`, a `@KnownBug` | The count of plain Java in a fork | As `KeyEffectsTest.aForkThatWouldCall…`: no commit, and a message with the line and the key's class. Neither accepts a wrong count. `KeyCheckTest` and `UnsavedHistoryTest` add checkpoints, `equals`, records and sorted views. |
+| `OpenCheckpointBugsTest.keysAreComparedOnlyWhenTheProgramAsks`, a `@KnownBug` | The count of plain Java | The same, unmarked, in `KeyEffectsTest`. |
+| `ExactnessTest.whatWouldComeBackChangedIsNotSaved`, the `TreeMap` with a changed key | That it is not saved | As a case of `TreesTest.itKeepsItsLayout`: after a restore and in a fork, it gives what plain Java gives. |
+| `ResumingTest`, `tieInATreeSet` | That it gets no checkpoint | That it gets checkpoints, and ends alike with and without them. |
+| `MalformedTuplesTest`, `OldCountsTest`, `MigratedCountsTest`, `MigratedStockTest`, `MigratedCallsTest` (`sums`, `pairs`), `PeekTest.itHonoursItsPattern…`, `RepairIT`, `ConsoleIT`, and the audit's scene `malformed` | That matches leave out malformed tuples | No assertion changed. Their records say `@SkipsMalformed`. `ChangedRecordsTest` demands the pause without it, for each kind of match. |
+
+### Lists and stamps
+
+| Test | It demanded | It demands now, and why that is as strict |
+| --- | --- | --- |
+| `StuckCommitsTest.aListDoesNotWaitForTheShard…` | A list names a dead shard as silent, within 500 ms | The same of a partial list. A new case demands that any other list fails. |
+| The simulation's `DossierLoad` and `SalesLoad`; the audit's `bookings` and `shipping` | A page with a silent shard was asked for again, or its list was not judged | Every page that succeeds is judged. Stricter. |
+| `OpenNodeIT`, the two late tries | Any 4xx, and one was a known bug | 412 for both. The two later requests now carry stamps, and the late one still has none. |
+| `OpenApiIT`, `NamespacesIT`, `RepairIT`, `OpenNodeIT`'s audit cases, `late_admin_requests.py`, the chaos nemesis `Moves`, the audit's `exchange` | Operators' requests without stamps | The same requests with stamps, and the same expected results. The late requests of `late_admin_requests.py` are unchanged. |
+
+`suite/skips.tsv` has three new lines: the two append-only cases of `AuditLogTest` (anywhere: containers lack the right; they run here), and `NamesTest` and `HostHabitsTest` (outside CI: namespaces).
+
+### The rule of rewinds
+
+Only the program changed, and the assertions are the same. Each of these tests is about something else than replies, and its set-up now counts as one.
+
+| Test | The change to its program | Why |
+| --- | --- | --- |
+| `ChangedTimeoutsTest` | The gate and the rival's offer are questions, a separate deed announces the winner, and the limit is stock | The gate only holds the workflow, but its posted answer would be a reply. The deed that must be owed is still there. |
+| `ReservationsTest`, `GrantsTest` | The holding call is a question, and the warehouse's channel is stock | The same. |
+| `RandomReservationsTest`, `OrdersTest` (two longer timeouts), `ChangedOrdersTest` (two watchers), `LabelsTest`, `EndingsTest`, `MigratedStockTest` | The channel that serves as goods or as a signal is declared as stock | An undeclared tuple that is put after a call or label is a reply. |
+| `LateCrowdTest` | It sets a label before its wait | The late tuples are then replies, so a replay keeps the timeout. With nothing said, a retry may rightly find them in time. |
+| `RepliesTest.aRunMayAbortBeforeItGetsToItsReply` | It waits for the holding call before the rival takes the offer | The replay could abort before that call was sent. |
+
+The expectation changed:
+
+| Test | It demanded | It demands | Why that is right |
+| --- | --- | --- | --- |
+| `RepliesTest`: a new question, a kept reply, a left-out wait, equal calls, the order of questions, fewer polls by message, the kit's check. `QuestionOrderTest.norDoesOneThatCameBeforeIt` | A pause at the reply, after a retry | A pause instead of the retry, which a plain resume does not end. After a waiver the old message is gone, and a new one is needed. | A reply has come since the match, and the replay says something else. It is the same pause, but earlier. |
+| `RepliesTest.anOfferThatIsReplacedAfterTheYesNeedsAnAcceptance` | "rice yes" with no operator | A pause, and that result after `accept` | The yes was given while the offer was tea. This is the bug that the rule ends. |
+| `RepliesTest.aChangedGetHasAskedNobody` | A commit, with the yes before the change | That commit with the yes after the change, and a pause in the old order (a new test) | A replay cannot make a new call, so nobody knows what it would commit on the old yes. |
+| `RepliesTest.nothingTellsOfATimeoutThatOnlyFewerPollsHaveMade`, by tuple | A pause | The yes is committed, and no complaint is mailed | The workflow had said nothing, so the tuple is no reply. The wrong deed is still excluded. |
+| `RepliesTest.aCancelThatComesAfterTheDeedOfItsTimeoutIsNotTakenAsTimely` | The wait listens again, and nothing is shipped | The deed leaves, and a later cancel pauses | A workflow that listens restarts its timers only at its end, since its deed has the shape of a reminder. This is weaker, and the manual says so. |
+| `RepliesTest`: a deadline in another branch, and its migration | The label stays while it catches up, and it can be migrated meanwhile | It ends at once with the same result, and can be migrated with the false match | Nothing is waited for again. |
+| `QuestionOrderTest.butNotWhatItSaysAfterTheReply` | A commit, with a call added after the wait | A pause | The change adds a call on the strength of a reply that came under the old data. The other rows no longer need a counted rewind. |
+| `OtherWaitsTest.aHarmlessChangeLeavesAMessageToTheWaitThatIsOpen` | An earlier look takes the message | The open wait takes it | The run is not retried, which is what the sender saw. |
+| `PausedRacesTest.soDoTuplesAfterAChangedQuestion` | One waiver | A second waiver, and the same winner | The bids came after a question that the retry changed (bug 1000). |
+| `HarmlessRewindsTest`, the shortened offer | It aborts as expired | It commits | The accepted price: a read binds what is used, as of the run's clock readings. This is weaker. |
+| `HarmlessRewindsTest`, the prepare | It is made anew | It is not made again, with the same result | A replay sends nothing. |
+| `ChangedOrdersTest`, two clock readings | A conflict | A commit with one payment | The replay keeps the readings. |
+| `OrdersTest.norIsAMatchThatATimerHadBeaten`, `LatecomersTest.aLateTupleShipsNothingThatWasRefunded`, `RewindsTest.aWinnerThatReadsALot…` by take | A commit with the old winner | A pause, and still only one winner is announced | The late tuple came after a call, so it is a reply, and the retry would change a question or has not repeated the deed. |
+| `RewindsTest.aTakeThatLostARace…` against the timer, `ChangedOrdersTest.aTimerThatStartsAgain…` by take | A commit with the old winner | A conflict over the deed, and still only one winner is announced | A tuple is no longer held behind a restarted timer. This costs an operator, and is the withdrawn promise that a race keeps its winner. |
+| `TornViewTest`, two cases in a sandbox | A commit | A pause, and the same result after `accept` or `waive` | A reply has followed the changed match, or the late tuple follows a deed. They now test the review in a sandbox. |
+| `LateMessagesTest`, two cases | After a cut, the message is held until the wait has timed out again | A pause at the message | Nothing holds a message back now. It still never reaches the first question. |
+| `UnsentMemosTest` | No memo about unsent calls survives a rewind | The unsent progress has no call and says nothing of one, alike in a sandbox and on the lane | Those memos are gone. |
+| `RepairIT.aConflictIsNotWaivedInPassing` | One pause, for the owed deed | First a pause for the changed invoices, which cannot be accepted, and then that one | The answer by hand is posted, so it is a reply. |
+| `AddresseeTest` | The id is found in a pattern | Deleted | Nothing is guessed from the id. |
+
+### Messages and migrations under that rule
+
+- `MigratedRepliesTest.knownBugAnUntakenTupleOutlastsAFixOfAnEarlierReport` is now `anUntakenTupleIsInDoubtAfterAFixOfAnEarlierReport`. It pinned the wrong result (5000 bought on a yes to 900). It now demands the pause as `conflict`, as its neighbours do for the same kind of change.
+
+"Paused over a change" is the pause instead of a retry, and "over a reply" the pause before a reply that follows a retry.
+
+| Test | It demanded | It demands now | Why that is right, and as strict |
+| --- | --- | --- | --- |
+| `MessagesTest.aRewoundRunGetsTheSameMessagesAndGivesTheSameReplies`, now `aPauseKeepsTheMessagesAndRepliesForWhenTheOldTupleIsBack` | A commit of the new price with the old messages | The pause over a change. With the old price back, the same replies and a commit of "old ab." | The price reaches the result after three messages. The replies and the result are still checked. |
+| `MessagesTest.noReplyRestsOnAMatchThatIsAlreadyFalse` | The reply names the new price | The pause, with the message unanswered. After a waiver the next message gets the new price, which is committed. | Any message since the match is a reply. The old price still never leaves. This is a real cost: a workflow that quotes prices must peek, or read after the message. |
+| `MessagesTest.aRewindThatChangesAReplyIsAConflictAndTheFirstReplyStands` | A pause that owes the reply, and two waivers | The pause over a change with no `--accept`, one waiver, and new messages | A waiver now drops the old messages. The result is still "new", and the first reply still stands. |
+| `MessagesTest.aMessageThatMayBeForEitherWaitPausesTheWorkflow` (3) | The pause over a reply. After a waiver the old yes went to some wait. | The pause over a change. After a waiver the old yes goes to no wait, and a new message to the first. | It pauses before the retry and not during it. The result is still exact. |
+| `MessagesTest.aRewindShowsNoEarlierLabelSoAYesIsThatOfTheApproverWhoIsShown` | The second approver is shown at minute 22, and gets the yes | The third is shown, and gets it | The change makes no difference, so no timeout is repeated. The yes is still that of the approver who is shown. |
+| `PollingListenerTest` (3, now 6) | The new price is committed after two messages, with no pause | That program is paused until `accept`. One that reads the price after the messages goes on. Both commit "new". | The old test demanded a new price on earlier replies. The count of reminders is still checked. |
+| `CatchingUpTest`: `aNewDeedBeforeAnOldMessage…`, `aTimelyReplyOnAnotherMailbox…`, `aReplyOnAnotherMailboxThatMayBeForEitherWait…` | The pause over a reply, and the old message in the result after a waiver | The pause over a change, before any new question leaves, and only new messages in the result | Each plan changes what is said after a message. The requests, the results and the length of the last wait are still exact. |
+| `CatchingUpTest.withTheSameQuestionsItCatchesUpInTheTimeOfItsTimers`, now `…ItCommitsAtOnce` | The same result, 50 minutes later | The same result, at once | The replay is the same and a reply has come, so no timer runs again. |
+| `BookingsTest.ifQuotesAreDeedsTheWinnersIsOwed` | The quote is owed | First the pause over a change, and after a waiver the same as before | The quote is a deed whose answer was posted. |
+| `BookingsTest.theWaitForAnotherSeatLasts…` (timeout) | The payment is owed | First the pause over a reply, and after a waiver the same as before | The approval tuple comes after the retry has changed its question. The id is no longer needed to tell that. |
+| `RefundsTest.soDoesASleepAfterALongerTimeout`, now `anApprovalThatNowBeatsALongerTimeoutShipsNothingUnasked` (2) | The refund wins its race again, and it commits | A pause that owes the refund, with nothing shipped. After a waiver it ships and commits. | **This is weaker on liveness.** Only a timer holds an old answer back in a retry, and a call's timeout does not. The rule gives up "a race has the same winner". No deed is doubled or sent unasked. |
+| `MigratedCallsTest.aCancelledCallThatTheOldCodeWaitsForTooIsNoDifference` | The approval was posted | It comes in the response. No assertion has changed. | A posted one would now pause, and the test needs a retry. |
+| `MigratedCallsTest`, through its program `Orders` (5 cases) | | The channel `go`, and `plans/later`, are stock. "discounts" and "draws" label their plan. No assertion has changed. | Those tuples only let the workflow go on. The label makes a new plan a retry, which these tests need, and which a change without a difference no longer causes. |
+| `MigratedStockTest.aNewSleepDoesNotGetATimer…`, through `Stock` | | Its stock is declared. No assertion has changed. | Otherwise its take counts as a wait for a reply, and the migration is refused. |
+| `MigratedAnswersTest.rewindAfter` (2 cases failed) | The answer is posted, and then the tuple taken | The other order. No assertion has changed. | After a posted answer the journal is no longer cut. The tests need an answer that the journal has not reached. |
+| `MigratedPeeksTest.codeWhoseRecordThePeekedTupleDoesNotFitIsRefused` | The new record has another field | Its constructor rejects the tuple | A deploy now refuses the other field. |
+| `ProbesTest` (5), through `Gate` | | The gate's call is a question. No assertion has changed. | The gate approves nothing, and its stub posts its answers. As a deed, the gated hot counter and work queue would pause. |
+| `DocumentsIT.theGuidesCodeCompilesAndItsTestPasses`, and its copy `Tickets` | | `AUTHORIZE` is a question. No assertion has changed. | With a posted answer to a deed, `changingEachMatch` rightly found the pause for a newer seat. |
+| `OldReleasesIT.expectRewindsToRepeatNothing` (all 15) | "stale" and "rewound" commit with no pause | "stale" is paused over a change. "rewound" is paused over a reply, unless 804cb734 had rewound it. After one waiver each, the same results and the same calls as before. | The approvals are posted answers. "stale" committed a new price on the old yes. The earlier releases kept no record of what a rewind had cut off. |
+| `OldReleasesIT.expectAnOwedDeedToPause` | One waiver, and then the result | Up to three waivers, each of a `conflict`, and then the same result | The changed match, the posted approval and the owed payment can each need one. **The exact number is not pinned.** |
+
+### The simulation and the random tests under that rule
+
+| Test | It demanded | It demands now | Verdict |
+| --- | --- | --- | --- |
+| The simulation's `Team` | One gap of 30 s between cuts excused every later `no-vote` of the seed | The gap must reach to within one vote's timeout of when the order was last seen running | Stricter |
+| The simulation's `Repairs` (now `ReplyPauses`) | One signal excused any number of pauses over a reply in an improvisation whose calls follow its cues, and two did in any other | A pause needs a possible reply (a signal, or a posted answer to a deed) and a change (a signal, or a new cue while it ran). Each change excuses one pause, and waived pauses are counted | Stricter in counting. **Looser** for steady scores: each returns its cues, so one signal and one new cue must pause it. "Two waits" cannot come back for that reason. The dialogues now carry the demand that a harmless change pauses nothing |
+| The same, for `bump` and `trade` | No conflict | One, if a service has posted the answer to one of its deeds | Right by the rule: each takes a counter, makes a deed and commits the value, which is a debit before an approval. Without a posted answer a pause still fails the seed |
+| The same, for `correspond` | No conflict unless its replies quote the cue | Three in ten of the others now return the cue, and may pause. The rest ignore it, and may be paused only by a letter that meets a retry | Right by the rule. That retry follows nothing but silences |
+| The same, for `correspond` after a waiver | | It may also owe replies | **Looser.** A waiver drops some letters, which renumbers the replies to those that came during the pause |
+| `CorrespondenceModel` | The letters taken are a prefix of those sent, even after a waiver | After a waiver the prefix may have gaps, and a dropped letter may end as unanswered. Their order is still checked | Forced: `--waive` now drops the messages since the match |
+| The simulation's `Counters`, `Trades`, `Seats`, `Dossiers`, `Improvisations` | | Their counters, seats, desks and cues are declared as stock | None of these answers anybody. No check changed |
+| The simulation's `Tenants` | It read a tariff, got an approval, and billed that tariff, never pausing | It reads the tariff before and after the approval, and bills the second. It still may never pause | The old program was the bug: it billed a new tariff on an old yes |
+| The simulation's dialogues (`Customer`, now also `DialogueJudge`) | Each returned its fare. A steady one never paused | Each ignores, buys, checks, peeks at or pins its fare, and some take a seat, debit a balance or get posted answers. Only one to which the fare matters may pause, and only after a reply or a changed deed. New: nothing is bought on an earlier reply, every committed time is true, and no commit is early unless a reply has come | Stricter. It fails 19 of 80 seeds under the old rule. Replies on a common channel now also meet changed questions |
+| `RandomConversationsTest` | A price that was returned never paused a steady script, and no timer was early | If it is ignored, there is no pause and each reply has its true time. If it is bought, a change after a reply must pause, and `accept` commits with the same replies and times. A peek never pauses. Timers are checked whenever no reply has come or the price is bought | Stricter. The old demand was that a new price is bought on an old yes |
+| `RandomListenersTest`, three tests | A new price, which the program commits, pauses nothing | The same for a change to a field that it does not use | As strict for what the rule promises. A fifth test demands that a new price at the end pauses, confirms nothing, and is repaired by putting the old one back |
+| `RandomListenersTest.withOtherWaits…` | With a new price at the end: a pause, or no message for a wait that had timed out, with two exemptions | The price changes early, since at the end it always pauses. The exemptions are gone | Stricter |
+| `RuleTest`, many cases | | The gate and the seats are stock | No assertion changed |
+| `RuleTest.runnersThatHaveMoved…`, `branchesThatHaveMoved…` | They went on with no operator | They pause, and after a waiver meet the old demands | Right: the test kit posts a held answer, those are answers to deeds, and the new lot changes the calls |
+| `RuleTest.soDoesOneThatWasBeforeAWatcher` | A race between an answer and a tuple kept its winner | It pauses. After a waiver the winner differs, and the second announcement is never sent | **Looser on progress,** as the design allows. No deed is contradicted |
+| `RuleTest.matchesThatWereBlocked…` | More than one rewind | At least one. The order is checked as before | Two harmless changes now cost one replay, at the commit |
+| `RuleTest.soDoesAReadingOfTheClock`, `aCrowd…` | | The program labels its lot, so that it is still retried. The crowd's deeds are answered in the response | No assertion changed |
+| `ReplyDuringARewindTest`, a poll that runs out of time (2 tests) | A pause, and no deed that tells of a timeout | It commits the reply with no pause, and sends no such deed | Stricter |
+| `ReplyDuringARewindTest`, a poll that reads | It went on | It pauses at its commit, and after a waiver commits with one deed | Right by the rule, since the tuple would undo a timeout and has followed a second question. **Looser on progress** |
+| `AmbiguousRepliesTest` (was `OpenRewindBugsTest`) | Expected failures | 1000 must pause before the new question is sent. 1001 passes unchanged. 1403 demanded Bob, and now demands a pause, after a conflict and after a failure | The order of equal tuples is not stored, so a pause is the only true answer |
+| The simulation's operator | It cancelled one conflict in five | It cancels only where a deed may be owed, and otherwise waives | No check changed |
+| `RuleTest.onlyAQuestionIsAskedAnew…` | A once GET marked as a deed | That deed is keyed | Such a once call is now refused. No assertion changed |
+| Planted bugs | `old-inputs-in-any-order` broke `InputOrder` | Deleted with that class. Seven were refitted, and seven are new. Of the refitted ones only `reply-goes-to-any-wait` was run again | |
+
+### A second reading: Standbys, proofs of disks, calls, records and stamps
+
+A model that wrote none of these changes read them against 804cb734, and ran nothing. "Forced" means that the old test demanded something that a design decision has removed or reversed.
+
+**Loosened**
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| `RebootTest` (nine cases deleted), and the half of `EvictionTest.thatIncludesAVoterThatHadBeenDropped` that was deleted | **Six are forced. Three, and that half, are a loss.** | `aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp`, `oneOnABlankDiskIsNot` and `aVoterThatLeavesAgainBeforeItsPromotionIsNotWaitedFor` tested rules for a group of two voters that `MembershipChanger` still has. That half began with a voter that was dropped before the store was set, which is what a folder of 804cb734 can hold. No test opens a disk whose token a peer held. |
+| `LoneVoterTest`, deleted; the audit's `lone-voters` (`voters.mjs`, `parts.mjs`, its `README.md`) | **Forced, but for one history.** | `OldDisksTest` demands a wait wherever the disk knows of a second node. The cases that copied the disk while the cluster had one node, such as `anOldDiskLeadsNothingUntilItsSeedsHaveAnswered`, have no successor, and that disk now leads. |
+| The simulation's `Operator` | **Forced, but wider than it must be.** | Without a store it trusts a disk that asks, once two machines have lost their proof at any time in the run. So two losses that were far apart also excuse a wait. Its excuses for holders of tokens and for lone voters are gone, which is stricter. No check of safety has changed. |
+| `Script`, `MembershipFaults` and `SlowSyncsTest`; the audit and chaos, whose clusters come from `up` | **The same demands, with less coverage.** | All now have a token store. A cluster without one is still supported, but is left to `NoStoreTest`, `OldDisksTest`, the tests of `Fleet`, and some seeds of the simulations and walks. No audit scene evicts nodes without a store any longer. |
+| `ArchiveUpkeepTest.logsStayBounded…` | **Narrower.** | It now runs under a backup, since a stalled standby refuses its starts. The bound is the same, but nothing checks it under a standby, where running workflows still write to the log. |
+| The planted bug `lease-never-runs-out`, moved to `missed/` | **Looser, and mended in part.** | The standby's gate hides it from the simulation. It is left to `FenceTest`, whose new `alsoIfItsCallsOnlyWaitForTheirRate` is written for it. |
+| The checker's `Repeats` (with `Checker`, `Event`, `StubRecorder`, `CheckerTest` and `StubsTest`); `LoopWatchTest`, deleted | **Stricter on the whole, with one new excuse.** | The excuse for a stub's lag is gone, and a fault must precede the writing of the repeat. A repeat after silence is now accepted. If it claims an attempt that the stub never read, it passes on the sender's word alone. The time of writing is the sender's word too. |
+
+**Forced, as strict, or stricter**
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| `RegionLossIT`, `ArchiveTest.aPromotionKeepsEveryAck…`, the audit's `news.mjs`, `Succession`, `ArchiveClient`, and the whole-cluster `Simulation` | **Stricter.** | Every ack must survive a promotion, at its position. Before, only those below the cut had to. `PromotionCheck` adds reads and the change feed. |
+| `FenceTest` (five cases deleted) and `ArchiveTest` (two deleted, one renamed) | **Forced.** | Waived services, the bounded loss and commits that do not wait for a standby are gone. `ArchiveModesTest` demands no loss of a standby, and no delay and no repeated call of a backup. |
+| `StalledArchiveTest`, `DamagedArchiveTest`, and the other changes to `FenceTest` and `OldReleasesIT` | **Forced, and as strict.** | A doubtful promotion is refused, and a restore must give the same pause or the same data as before. Bug 1046 is now the stated price of a standby. The test of bug 1460 lost its mark, and also demands that the memory is released. |
+| `Region`, `SplitBrainTest`, `MessageFaultsTest`, `Clients`, `StandbyTest`, `LateShardTest`, `ArchiveLoader`, `ArchiveRestoreTest` | **As strict.** | They ask for a standby, or take answers through its gate as a client does. No assertion was weakened. |
+| The planted bugs `reply-before-its-cut`, `promotion-hides-its-loss` and `old-holder-keeps-tokens`, deleted; `deed-before-its-cut`, `token-keeps-mark` and `token-not-spent`, refitted | **Forced.** | The first three broke code that is gone, and three new ones break the standby. The refitted ones make the same mistakes. |
+| `AssumptionsTest` | **Stricter.** | T1 and bugs 5, 61 and 1523 were expected to fail. They are now ordinary tests in `OldDisksTest` and `MinoritiesTest`. |
+| `AbsenceTest`, `MinoritiesTest`, `ThreeOfFiveTest`, `MissedSplitTest`, `SplitTest`, and two cases of `EvictionsTest` | **Forced.** | The faults and demands are the same, with a store or with an operator's trust. Without either, the decision is to wait. One case of `MinoritiesTest` is stricter, and demands service at once. |
+| `EvictionsTest`, the two cases that went from one shard to four | **As strict.** | Their workload changed after one had failed, but only on the check that the load had made over 50 writes. That limit, the faults and the check of the data are unchanged. |
+| `replication`'s `Simulation`, `MachineWalk`, `EvictionWalk` and `MajorityWalk`; the other changes to `EvictionTest`; `TwoSurvivorsTest` | **Forced. Looser on progress only.** | Without a store, or where it has missed a stop, a group may wait. The operator acts only after the faults, and only on sound disks. Safety is judged as before. |
+| `RulesTest`, `SoundMajorityTest`, `TrustedDiskTest`, `ReplacementTest`, `GroupReconcilerTest`, `MovingTest`, `PoisonTest`, `OneReplicaIT`, `ClusterShape`, and the audit's `rules.mjs` | **Forced.** | What they lost concerned peers' tokens, dropped voters, `--trust-disk-after`, or one replica on several nodes. Each rule that remains must still lose a write, or do its other harm, when it is off. |
+| `LastMoveTest`, `SurvivorsTest`, `SlowStore`, `Fleet`, `FoundingTest`, `Computer`, `CoveragePoint`, `ContainersIT`, `KubernetesIT` | **As strict.** | Their set-up follows the marked store, and several gain cases. The coverage point for a dropped voter is replaced by one for named survivors. |
+| `NewcomerTest` | **Forced, and as strict.** | It has the same stories with three members. The bound on packets rose from 40 for two members to 60 for three. |
+| `SlowSendersTest` | **Stricter.** | It runs seeds 1 to 10 where it ran seed 1, with the same delays and limits. The system was fixed, and not the test. |
+| `Team`, `World`, `Repairs` and `ClientLoad` | **Stricter.** | A missing vote is excused only by a wait for a cut at about that time. Each pause over a reply needs a change of its own. |
+| `OpenCallBugsTest`, deleted; `SingleTokenServerTest` (two cases deleted) | **Forced, and as strict.** | A once `DELETE` is now refused (`RepeatableMethodsTest`), and no node learns from a 401 that tokens are bound (`BoundTokensTest`). The two tests of bug 1492 are `ClosingPortTest`, and one of them is still expected to fail, now as a stated limit. |
+| `OpenCheckpointBugsTest`, deleted; `HashCounts`, `ExactnessTest`, `ResumingTest` | **As strict.** | A `hashCode` with effects must now stop its workflow, so no wrong count passes. A tree with a changed key must be saved and behave as in plain Java. |
+| `ManagersIT`, and the test programs that gained `@SkipsMalformed` | **Forced.** | Other advice on a participant is refused, and skipping a malformed tuple must be asked for. The tests of those programs keep their assertions. |
+| `MigratedRepliesTest` | **Stricter.** | It pinned a wrong result, and now demands a pause. |
+| `StuckCommitsTest`, `DossierLoad`, `SalesLoad`, and the audit's `bookings.mjs` (two files) and `shipping.mjs` | **Stricter.** | Every page that succeeds is judged, and a list that would leave a shard out must fail. |
+| `OpenNodeIT`, `OpenApiIT`, `NamespacesIT`, `RepairIT`, `Moves`, `late_admin_requests.py`, and the audit's `http.mjs` | **As strict.** | Operators' requests carry stamps. A late try must now get exactly 412. |
+| `FullListenQueueTest`, `LateSendsTest`, `MovedServiceTest`, `OddServicesTest`, `RealServersTest`, `ServiceCredentialsTest`, `SilentServicesTest`, `WireMockIT`, `ScriptedCluster`, `ScriptedLog`, `LocalReplicasTest`, `AutoSplitterTest`, `StoppingLeaderTest`, `InputGenerator`, `Models`, `DocumentsIT`, `LimitsPage`, `make.py`, `mixed_load.py`, and the READMEs of the releases and the reproductions | **No check has changed.** | They follow new signatures, names, options and the new fixture. |
+| `suite/skips.tsv` | **No loss.** | Its three new lines cover only new tests. The append-only cases of `AuditLogTest` may be skipped anywhere, so CI does not insist on them. |
