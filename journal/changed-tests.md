@@ -1209,7 +1209,7 @@ The expectation changed:
 | `AmbiguousRepliesTest` (was `OpenRewindBugsTest`) | Expected failures | 1000 must pause before the new question is sent. 1001 passes unchanged. 1403 demanded Bob, and now demands a pause, after a conflict and after a failure | The order of equal tuples is not stored, so a pause is the only true answer |
 | The simulation's operator | It cancelled one conflict in five | It cancels only where a deed may be owed, and otherwise waives | No check changed |
 | `RuleTest.onlyAQuestionIsAskedAnew…` | A once GET marked as a deed | That deed is keyed | Such a once call is now refused. No assertion changed |
-| Planted bugs | `old-inputs-in-any-order` broke `InputOrder` | Deleted with that class. Seven were refitted, and seven are new. Of the refitted ones only `reply-goes-to-any-wait` was run again | |
+| Planted bugs | `old-inputs-in-any-order` broke `InputOrder` | Deleted with that class. Seven were refitted, and seven are new. Of the refitted ones, `reply-goes-to-any-wait`, `question-may-move` and `reply-to-a-dropped-call` were run again and caught | |
 
 ### A second reading: Standbys, proofs of disks, calls, records and stamps
 
