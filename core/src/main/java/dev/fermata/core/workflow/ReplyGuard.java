@@ -178,7 +178,7 @@ final class ReplyGuard {
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
     if (readsAgain(match)
-        || (isSilent && !doubt.getKnowsDataChannels() && !match.hasExpired())
+        || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
         || (isData && isOlder && match.onlyRead() != null)
         || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
       return;

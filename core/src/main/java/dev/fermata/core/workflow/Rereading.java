@@ -86,7 +86,7 @@ final class Rereading implements Replay.Reader {
 
     var same = reader.asBefore(was);
     var now = same != null ? same : reader.today();
-    if (now != null && givesTheSame(now, was)) {
+    if (now != null && givesTheSame(now, was) && !leavesOutATuple(reader, now)) {
       boolean refreshes = mode == Mode.REFRESH && match.form() != Wait.Form.RESERVED;
       return refreshes ? datedLike(was, now) : null;
     }
@@ -109,11 +109,24 @@ final class Rereading implements Replay.Reader {
     // Other copies would need another ticket, and a replay sends nothing.
     boolean needsATicket =
         now != null && match.form() == Wait.Form.RESERVED && now.getPicksCount() > 0;
-    if (now == null || needsATicket || (mode == Mode.SWAP && !isSwap(reader, was, now))) {
+    if (now == null
+        || needsATicket
+        || leavesOutATuple(reader, now)
+        || (mode == Mode.SWAP && !isSwap(reader, was, now))) {
       replay.depart();
       return null;
     }
     return datedLike(was, now);
+  }
+
+  /** A real run would be paused at such a finding, so no replay may go on with it. */
+  private static boolean leavesOutATuple(SpaceReader reader, Finding now) {
+    try {
+      MalformedTuples.requireNoneLeftOut(reader.branch(), reader.match(), now);
+      return false;
+    } catch (Stop _) {
+      return true;
+    }
   }
 
   /** Returns the largest long if the finding has no false claim. */

@@ -24,7 +24,7 @@ final class Timeline {
   private final NavigableMap<Long, Delivery> deliveries = new TreeMap<>();
   private final NavigableMap<Long, ByteString> repliesToMessages = new TreeMap<>();
 
-  /** For each match on the space, its channel and what the run had said by then. */
+  /** For each match on the space, its channel if it was data, and what the run had said by then. */
   private final NavigableMap<Long, Map.Entry<String, Long>> reads = new TreeMap<>();
 
   /** The highest `reply_to` among the plain reads of each channel. */
@@ -151,7 +151,7 @@ final class Timeline {
     Long saidAtMatch = null;
     for (var read : later) {
       saidAtMatch = saidAtMatch == null ? read.getValue() : saidAtMatch;
-      if (read.getValue().equals(saidAtMatch)) {
+      if (read.getValue().equals(saidAtMatch) && !read.getKey().isEmpty()) {
         channels.add(read.getKey());
       }
     }
@@ -171,7 +171,10 @@ final class Timeline {
     if (!next.hasFinding() || !(branch.waitingFor instanceof Wait.Matching match)) {
       return;
     }
-    reads.put(event, Map.entry(match.subject(), said));
+    // What a wait has missed is no data. If it comes later, it may be a reply.
+    boolean hasMissed =
+        Inputs.listens(match) && (match.hasExpired() || next.getFinding().getPicksCount() == 0);
+    reads.put(event, Map.entry(hasMissed ? "" : match.subject(), said));
     var finding = next.getFinding();
     var read = match.onlyRead();
     if (finding.hasReplyTo() && read != null) {

@@ -125,6 +125,14 @@ final class Approvals {
     return insurance + " " + confirmation;
   }
 
+  /** Its first wait has asked nobody. */
+  @Workflow
+  static String listensFirst(Flow flow, Text unused) {
+    var _ = flow.read(PRICE);
+    var early = flow.take(REPLIES, DAY).map(Text::text).orElse("none");
+    return early + " " + ask(flow, "confirm?");
+  }
+
   @Workflow
   static String takesASeat(Flow flow, Text how) {
     var seat = flow.tryTake(SEATS).orElseThrow(() -> flow.abort("sold-out"));

@@ -184,6 +184,19 @@ class ReviewTest {
   }
 
   @Test
+  void aLateReplyDoesNotGoToAWaitThatHadTimedOutBeforeItsQuestion() {
+    start("listensFirst", "");
+    skip(DAY);
+    reprice(901);
+    skip(DAY);
+    assertThat(run.status().getRewinds()).isOne();
+
+    approve("tuple");
+
+    assertDoubtsAReply(run);
+  }
+
+  @Test
   void aLostSeatIsSwappedOnlyForOneThatWasThere() {
     cluster.put(SEATS, new Text("first"));
     cluster.put(SEATS, new Text("second"));
