@@ -1253,3 +1253,42 @@ A model that wrote none of these changes read them against 804cb734, and ran not
 | `OpenNodeIT`, `OpenApiIT`, `NamespacesIT`, `RepairIT`, `Moves`, `late_admin_requests.py`, and the audit's `http.mjs` | **As strict.** | Operators' requests carry stamps. A late try must now get exactly 412. |
 | `FullListenQueueTest`, `LateSendsTest`, `MovedServiceTest`, `OddServicesTest`, `RealServersTest`, `ServiceCredentialsTest`, `SilentServicesTest`, `WireMockIT`, `ScriptedCluster`, `ScriptedLog`, `LocalReplicasTest`, `AutoSplitterTest`, `StoppingLeaderTest`, `InputGenerator`, `Models`, `DocumentsIT`, `LimitsPage`, `make.py`, `mixed_load.py`, and the READMEs of the releases and the reproductions | **No check has changed.** | They follow new signatures, names, options and the new fixture. |
 | `suite/skips.tsv` | **No loss.** | Its three new lines cover only new tests. The append-only cases of `AuditLogTest` may be skipped anywhere, so CI does not insist on them. |
+
+### A second reading: The rule of rewinds
+
+A model that wrote none of these changes read them against 804cb734 and against the rule in [replay-retry-or-pause.md](replay-retry-or-pause.md), and ran nothing.
+"Forced" means that the old test demanded something that the rule has reversed. No changed test accepts a doubled deed, or a new price on an earlier yes without an operator.
+
+**Loosened**
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| `RepliesTest.aCancelThatComesAfterTheDeedOfItsTimeout…` | **Looser on safety, as the rule allows.** | It demanded that nothing is shipped, and now expects the shipment. The deed leaves on a timeout that began before a change which the runtime has already noticed. Only the pause at the late cancel is left. |
+| `HarmlessRewindsTest`, the shortened offer | **Looser on safety, and accepted.** | An offer that has expired by the commit is honoured. The changelog must keep saying so. |
+| `ProbesTest` through `Gate` and `Conflicts`; the simulation's `Counters` and its `bump` | **The programs were changed to pass.** | The hot counter and the work queue were meant never to pause. As they were written, with a keyed deed whose answer is posted, they now do. They pass because the gate is a question and the jobs are stock. That follows from the rule on posted answers, but the promise is narrower than it was stated. |
+| The simulation's `Repairs`, with the new `ReplyPauses` and `Composer` | **Looser than its own comment says.** | `bump` and `trade` could never be in a conflict. After one posted answer, each may now be paused once for every other workflow of any type that overlapped it, and not once in all. A new cue of any key excuses a pause of an improvisation. A steady score needed two signals for a pause. After one waiver, `correspond` may have any conflict. Only the dialogues still demand that a harmless change pauses nothing. |
+| The simulation's `CorrespondenceModel` | **Forced, but wider than it must be.** | After a waiver any letter may be skipped or left unanswered. Only those that came between the match and the pause should be. |
+| `RandomConversationsTest` | **Stricter on prices and times, and looser on timers.** | "No timer is early" was checked in every run that committed. It is now skipped if the price is ignored and any reply has come, and after an acceptance. The rule allows that. |
+| `RandomListenersTest`, three tests; `RepliesTest.aRunWithAFalseMatchCanBeMigrated`; `CatchingUpTest.withTheSameQuestions…` | **Forced, with less coverage.** | Their changes now end in a replay once a message has come, so they seldom or never reach a retry. In particular they no longer migrate a run that is repeating its timers after a message. |
+| `RandomListenersTest.withOtherWaits…` | **Another scenario.** | Its exemptions are gone, but the price now changes in the first three ticks, when few waits have timed out, and any conflict passes. The late change has a new test of its own. |
+| `RefundsTest.anApprovalThatNowBeatsALongerTimeout…`, `RewindsTest.aTakeThatLostARace…` against the timer, `ChangedOrdersTest.aTimerThatStartsAgain…` by take, `RuleTest.aRaceThatGetsAnotherWinner…` | **Looser on progress.** | A race no longer keeps its winner, so each needs an operator where it committed. The second outcome is still never sent unasked. After its waiver `RefundsTest` both refunds and ships. |
+| `OrdersTest.norIsAMatchThatATimerHadBeaten`, `LatecomersTest.aLateTuple…`, `RewindsTest.aWinnerThatReadsALot…` by take, `ReplyDuringARewindTest.aLoopThatOnlyReads…`, `LateMessagesTest` (two), `MessagesTest.noReplyRestsOn…` | **Looser on progress, and right by the rule.** | Each committed or replied, and now pauses. A possible reply has followed the match or the cut. The checks on deeds are unchanged. The first three, and `LateMessagesTest`, no longer check any committed result. |
+| `OldReleasesIT.expectAnOwedDeedToPause` | **Looser.** | Up to three waivers pass where exactly one did, and it does not check which pause each ends. |
+| `LateCrowdTest` | **The program was changed to pass.** | With its new label it tests that a replay keeps a timeout. The silent program, whose late tuples may now go to the wait that had timed out, has no test there. |
+
+**Forced, as strict, or stricter**
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| `RepliesTest` (the other cases), `QuestionOrderTest`, `OtherWaitsTest`, `PausedRacesTest`, `MessagesTest`, `PollingListenerTest`, `CatchingUpTest`, `BookingsTest`, `TornViewTest`, `RepairIT`, and the races of `RuleTest` | **Forced, and as strict.** | Each new pause follows a message, a posted answer to a deed, or a tuple that came after a call. Where a test goes on after an acceptance, a waiver or the old tuple's return, its result is still exact. |
+| `ChangedOrdersTest`, two clock readings; `HarmlessRewindsTest`, the prepare; `ReplyDuringARewindTest`, the poll that runs out of time | **Stricter.** | A conflict or a repeated call became a commit with one deed. |
+| `ChangedTimeoutsTest`, `ReservationsTest`, `RandomReservationsTest`, `GrantsTest`, `OrdersTest` (two timeouts), `LabelsTest`, `EndingsTest`, `MigratedCallsTest`, `MigratedStockTest`, `MigratedAnswersTest`, and `RuleTest`'s gate and seats | **As strict.** | The new `question()`, `asStock()` or label keeps the retry that the test is about, and no assertion on a result has changed. In `ReservationsTest` the payment is no longer a deed, so a retry that changed the seat would show in the result and not as a conflict. |
+| `RuleTest.matchesThatWereBlocked…`, `QuestionOrderTest.whatTheOutsideHasNotSeenMayChange` | **Forced.** | They demand fewer counted rewinds, or none, and the same order and result. |
+| `MigratedRepliesTest`, `RacingInputsTest` (bug 1406), `AmbiguousRepliesTest` | **Stricter.** | Expected failures became demands. Bug 1403 demands a pause in place of the winner, since the order is not stored. |
+| `OldReleasesIT.expectRewindsToRepeatNothing` | **Forced.** | "stale" had committed a new price on the old yes. The results and the calls are still exact. |
+| The simulation's `Customer` and `DialogueLoad`, with the new `DialogueJudge` | **Stricter.** | Every old check has moved to the judge. A steady dialogue may pause only if it buys its fare. |
+| The simulation's `Tenants`, `Correspondence`, `Trades`, `Seats`, `Dossiers` and `Improvisations` | **Forced.** | `Tenants` billed a new tariff on an old yes. The others declare their stock, or no longer return a cue that they do not need. |
+| `AddresseeTest` and the planted bug `old-inputs-in-any-order`, deleted; `UnsentMemosTest` | **Forced.** | The code that they tested is gone. |
+| `ExecutionHarness`, `ThrowingTest`, `PagedCountTest`, `ReservedPagesTest`, `RandomWaitsTest` | **No demand has changed.** | They follow new signatures, or print more. The harness's `rewindIfStale` is now also true if a review only lets the run go on. |
+
+No dialogue of the simulation looks for its reply with `count`, with an exact pattern or with `peek`, so the judge says nothing about those.

@@ -76,3 +76,22 @@ One cost is in availability: during an upgrade, `migrate` refuses a workflow who
 | Sent between nodes, in kB | 35.1 (35.1 to 35.3) | 40.8 (40.8 to 40.9) | 16% more |
 
 The changes were not measured one by one. The guess is that the notes of the old rewinds were the disk's share, and that a call's facts in the call table, which travel in followers' diffs, are the network's.
+
+## The fixes since 804cb734
+
+The new rule of rewinds adds some bytes to each append, and every response now passes the standby's gate. To see whether the calm purchase pays for that, 804cb734 and 5d1958e2 took turns on a quiet machine with 32 virtual AMD EPYC cores:
+
+```sh
+./fermata bench --shards 9 --rate 3500 --warm-up 45 --duration 20 --reads 0.1 --loops 6 --server-cores 0-11 --driver-cores 12-31
+```
+
+| | 804cb734 | 5d1958e2 |
+| --- | --- | --- |
+| CPU for a purchase, ms | 2.78, 2.79, 2.75 | 2.77, 2.83, 2.81 |
+| From the last answer to the ack, p50 in ms | 12.6, 11.9, 10.5 | 11.1, 13.4, 12.2 |
+| The same, p99 | 81, 39, 35 | 47, 53, 41 |
+| Garbage for a purchase, KB | 477, 477, 480 | 470, 463, 468 |
+| The CPUs' wait for their host, s | 6.3, 0.8, 2.0 | 0.7, 2.0, 1.0 |
+
+Nothing was refused, and every promise held. The medians of the CPU differ by under 1%. The median p99 is 8 ms higher, which three runs cannot tell from noise, since the old build alone spans 46 ms.
+No fix was timed by itself. The purchase now declares its stock and escrow with `asStock()`. A program that does not fetches a position at its check before calls, and that was not measured.
