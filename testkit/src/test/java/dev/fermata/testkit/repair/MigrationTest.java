@@ -4,6 +4,7 @@ import static dev.fermata.testkit.repair.Expenses.APPROVE;
 import static dev.fermata.testkit.repair.Expenses.AUDIT;
 import static dev.fermata.testkit.repair.Expenses.BUDGETS;
 import static dev.fermata.testkit.repair.Expenses.PAID;
+import static dev.fermata.testkit.rewinds.Outcomes.assertChangedSinceAReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,12 +87,16 @@ class MigrationTest {
   @ParameterizedTest
   @ValueSource(classes = {Fixed.class, Different.class})
   void aDeedThatARewindCutOffMustBeMadeInTheSameWords(Class<?> fix) {
+    // Both answer in the response, since a posted answer is a reply and would forbid the retry.
+    auditor.answer(_ -> new Verdict(1));
+    boss.refuseConnections(3).answer(_ -> new Verdict(10));
     var run = claim("ann", 2);
-    auditor.next().answer(new Verdict(1));
-    var approval = boss.next();
+    while (auditor.requests().isEmpty()) {
+      cluster.skip(Duration.ofMillis(10));
+    }
     cluster.take(BUDGETS.at("ann"), new Budget(2), 1);
-    approval.answer(new Verdict(10));
-    cluster.skip(Duration.ofSeconds(5));
+    cluster.skip(Duration.ofMinutes(5));
+    assertAskedOnce();
     assertThat(run.status().getEvents()).as("it is back at its take").isZero();
 
     cluster.redeploy(fix);
@@ -137,9 +142,12 @@ class MigrationTest {
     cluster.take(BUDGETS.at("ann"), new Budget(1), 1);
     approval.answer(new Verdict(1));
     cluster.skip(Duration.ofMinutes(1));
+    // Only a replay that makes the same request, with the same time in it, can be accepted.
+    assertChangedSinceAReply(run);
+    run.accept();
 
-    assertThat(boss.requests()).hasSize(1);
     assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(1));
+    assertThat(boss.requests()).hasSize(1);
   }
 
   @Test
