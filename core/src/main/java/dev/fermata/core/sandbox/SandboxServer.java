@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.journal.SavedChannels.Grounded;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.MigrationCheck;
 import dev.fermata.core.workflow.Pause;
@@ -180,6 +181,11 @@ public final class SandboxServer {
       case Pause.Reading reading -> {
         // If this process is then killed, the worker still knows where the reads began.
         var claims = running.firstClaims(1);
+        var namespace = Namespace.of(running.workflow());
+        if (!namespace.owns(reading.find().getPattern().getChannel().getName())) {
+          // A missing grant may stop the run at this read, and it may then need a review.
+          response.setUnsent(running.unsent()).setReviewBefore(running.reviewBefore());
+        }
         return response.setReading(reading.find()).addAllClaims(grounded(running, claims));
       }
       case Pause.Yielded _ -> response.setYielded(true).setTurnOver(turnOver);
