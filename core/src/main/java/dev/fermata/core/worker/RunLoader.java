@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.workflow.Conversation;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Program;
 import java.util.function.Consumer;
@@ -47,9 +48,7 @@ final class RunLoader {
   void loadUntil(long event, Progress unsent, @Nullable RetryTerms terms) {
     var left = History.newBuilder().addAllUnsentMemos(unsent.getIntentsList());
     if (unsent.hasConversation()) {
-      // Events that the home never got are not cut off.
-      long appended = unsent.getSegment().getFrom();
-      left.setConversation(unsent.getConversation().toBuilder().setEvents(appended));
+      left.setConversation(Conversation.forARewind(unsent));
     }
     handover = (terms == null ? left : left.setRetryTerms(terms)).build();
     load(Load.newBuilder().setUntil(event));

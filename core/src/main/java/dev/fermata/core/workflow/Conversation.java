@@ -3,9 +3,11 @@ package dev.fermata.core.workflow;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.ConversationState.Saying;
+import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Patterns;
@@ -72,11 +74,31 @@ public final class Conversation {
   /** Notes a check that came after a drain, and before the drained progress was appended. */
   public static void checkedAt(ConversationState.Builder state, Position position) {
     int last = state.getSayingsCount() - 1;
-    if (last >= 0 && state.getSayings(last).getEvents() == state.getEvents()) {
+    if (last >= 0
+        && state.getSayings(last).getEvents() == state.getEvents()
+        && !isRepeated(state, state.getSayings(last))) {
       var saying = state.getSayings(last);
       var after = SerialOrder.later(saying.getAfter(), position);
       state.setSayings(last, saying.toBuilder().setAfter(after));
     }
+  }
+
+  /** The state for a run that is loaded from the home and then cut. */
+  public static ConversationState forARewind(Progress unsent) {
+    var state = unsent.getConversation();
+    // The outside knows nothing of the events that the home never got, unless they are repeated.
+    long heardUntil = unsent.getSegment().getFrom();
+    for (var saying : state.getSayingsList()) {
+      if (isRepeated(state, saying)) {
+        heardUntil = Math.max(heardUntil, saying.getEvents());
+      }
+    }
+    return state.toBuilder().setEvents(heardUntil).build();
+  }
+
+  /** Whether a run before the last cut had said this. It then keeps the date of that run. */
+  private static boolean isRepeated(ConversationStateOrBuilder state, Saying saying) {
+    return state.hasDoubt() && saying.getAfter().equals(state.getDoubt().getSaidAfter());
   }
 
   /** Whether the branch waits for a message, or for a tuple that is not stock. */
@@ -237,6 +259,13 @@ public final class Conversation {
   }
 
   void noteSaying() {
+    noteSaying(present);
+  }
+
+  /**
+   * @param after a position that precedes the first time that any run has said this
+   */
+  void noteSaying(Position after) {
     long covered = hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0;
     if (interpreter.outputs().hash() == state.getSaid() || state.getMatchedUntil() <= covered) {
       return;
@@ -247,7 +276,7 @@ public final class Conversation {
       state.setSayings(1, merged).removeSayings(0);
     }
     var saying = Saying.newBuilder().setEvents(journal.length());
-    state.addSayings(present.getCounter() == 0 ? saying : saying.setAfter(present));
+    state.addSayings(after.getCounter() == 0 ? saying : saying.setAfter(after));
   }
 
   private void noteReply() {

@@ -134,6 +134,7 @@ final class ReplyGuard {
       return;
     }
     var doubt = state.getDoubtBuilder();
+    int marks = doubt.getMarksCount();
     for (int i = doubt.getMarksCount() - 1; i >= 0; i--) {
       var mark = doubt.getMarks(i);
       long reached = mark.getIncludesReads() ? saidAndRead() : interpreter.outputs().hash();
@@ -141,6 +142,12 @@ final class ReplyGuard {
           && (mark.getWaits() == 0 || mark.getWaits() == hashOfWaits())) {
         doubt.removeMarks(i);
       }
+    }
+    if (doubt.getMarksCount() < marks) {
+      // The outside has heard all this already, so a cut unsays it even before the next drain.
+      interpreter.conversation().noteSaying(doubt.getSaidAfter());
+      noteShown();
+      state.setEvents(journal.length());
     }
   }
 

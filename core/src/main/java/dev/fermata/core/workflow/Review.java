@@ -17,6 +17,7 @@ import dev.fermata.core.tuple.SerialOrder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ public final class Review {
 
   /** The highest position that the review has seen. */
   private Position present = Position.getDefaultInstance();
+
+  /** What a replay reads on the clock beyond its journal. All must read the same. */
+  private OptionalLong beganAtMillis = OptionalLong.empty();
 
   /**
    * @param stored the run's history up to its unsent progress, from a checkpoint that precedes all
@@ -101,8 +105,9 @@ public final class Review {
 
   /** Returns {@link Pause.Reading} or {@link Pause.Preempted} until it is {@link Pause.Ruled}. */
   public Pause run(long wallMillis, BooleanSupplier shouldYield) {
+    beganAtMillis = OptionalLong.of(beganAtMillis.orElse(wallMillis));
     while (true) {
-      var pause = running.run(wallMillis, shouldYield);
+      var pause = running.run(beganAtMillis.getAsLong(), shouldYield);
       if (pause != null) {
         return pause;
       }

@@ -190,8 +190,8 @@ final class ExecutionHarness {
             stale, execution::firstEventBehind, execution.unsent(), execution.hasEnded());
     var review =
         new Review(program, history(event, request.getUnsent().getSegment().getFrom()), request);
-    while (true) {
-      switch (review.run(wallMillis, () -> false)) {
+    for (long millis = wallMillis; ; millis++) { // Each read takes time.
+      switch (review.run(millis, () -> false)) {
         case Pause.Reading reading -> review.found(space.find(reading.find()));
         case Pause.Ruled(var decided) -> {
           return decided;

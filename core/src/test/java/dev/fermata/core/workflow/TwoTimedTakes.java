@@ -19,6 +19,15 @@ final class TwoTimedTakes {
     return ask(flow, 1) + " " + ask(flow, 2);
   }
 
+  /** Its first wait has asked nobody, and both last as long as the tuple says. */
+  @Workflow
+  static String listensFirst(Flow flow, Item question) {
+    var patience = Duration.ofMinutes(flow.read(A).n());
+    boolean early = flow.take(B, patience).isPresent();
+    flow.call(ECHO, question);
+    return early + " " + flow.take(B, patience).isPresent();
+  }
+
   private static boolean ask(Flow flow, int question) {
     flow.call(ECHO, new Item(question));
     return flow.take(B, Duration.ofMinutes(1)).isPresent();
