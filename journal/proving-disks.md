@@ -47,11 +47,24 @@ The price is one more read before each deposit, each record of a move and each n
 **Without the right to list,** S3 answers 403 for a missing object. Refusing such a store at the founding would have been simple, but would not help a cluster that has one. So after a refused read the object
 is created with content that means "nothing yet", and read again. Creating it before every read lost: a store that is full would then stop a cluster after a power cut.
 
+**A store that is marked late says "never moved"** for each group, until a leader has run with it and has repeated the group's last move. Former members on old disks can elect a leader in that time.
+A second reader found that the status of a waiting group advised exactly this: a new, marked store. No cure was built. These were weighed on paper:
+
+| Option | Verdict |
+| --- | --- |
+| A missing record means "unknown", and every leader writes one | A store of an earlier release has no record for a group that never moved, so an upgrade after a reboot would wait for an operator. |
+| A store counts if it has any of the cluster's tokens | A former member that was only killed is proven, and can leave a token in the new store. Its peers' objects are also created by a refused read. |
+| The mark says whether the place was empty when it was marked | Sound, and the one to build. It needs the right to list, a record from every leader, and an exception for the folder that `up` makes at an upgrade. |
+| **Stop advising it, and state the limit** | Chosen for now. A group whose store is gone is started without one, where an operator vouches for each disk. It gets a new store once it has a leader. |
+
 ## One replica
 
 It is refused on several nodes, and such a cluster takes no second node. So `LoneVoterCheck`, `arrival_index`, the report before a split and relayed gossip are deleted.
 An existing cluster of several nodes opens, and a node of it that reboots waits for an operator. Its way out is a backup and a restore, or draining it to one node.
-What that gives up: a disk that was copied while such a cluster still had one node knows of no other, and no longer asks its seeds before it leads.
+A disk that was copied while such a cluster still had one node knows of no other. At first we accepted that it leads, and a second reader counted that as a wrong answer that had come back:
+n1 is copied alone, n2 joins, n1 is drained, and after the upgrade n1 reboots on the copy and leads beside n2. Now a lone voter also waits if its seeds name any address but its own.
+Asking the seeds, as the deleted check did, would spare an operator where a seed is the node itself under another name. We chose the wait, since such a node can simply be started without seeds.
+A copy that is started without seeds still leads, as it did before. `OldDisksTest.soDoesADiskThatWasCopiedBeforeTheSecondNodeJoined` pins the wait.
 
 ## What was deleted, and what it costs
 

@@ -8,7 +8,7 @@ import java.util.List;
 /** Says why a running replica cannot serve yet, in words for an operator. */
 final class WaitReason {
   private static final String IF_STORE_IS_GONE =
-      "If the store is gone for good, start all nodes with a new one that you have marked";
+      "If the store is gone for good, start all nodes without --token-store, and do what they then ask. Give them a new store only once every shard has a leader, since a new one cannot tell old disks from current ones";
 
   private static final String WITHOUT_A_STORE =
       "There is no token store to ask, so an operator must decide. Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
@@ -66,7 +66,7 @@ final class WaitReason {
     }
     if (guard.isHeldAsLoneVoter()) {
       return doubt
-          + ", and there is no other replica to ask. If this is the very disk that it last ran on, run 'fermata unsafe-trust-disk'";
+          + ", and there is no other replica to ask. If this is the very disk that it last ran on, run 'fermata unsafe-trust-disk'. The only node of a cluster does not wait if it has no --seeds";
     }
     if (engine.isLoneVoter() && guard.log.standing() == Standing.LOST) {
       return doubt

@@ -10,7 +10,9 @@ import picocli.CommandLine.Parameters;
     description = {
       "Makes a bucket or a folder the token store of an existing cluster. 'init' does so for a new one.",
       "Nodes take a place for their store only if it has this mark, so that one which is not"
-          + " mounted does not pass for an empty store. Run it once, by hand, where the URL works."
+          + " mounted does not pass for an empty store. Run it once, by hand, where the URL works.",
+      "A new store does not know which nodes have left. So add one only while every shard has a"
+          + " leader, and keep former members and old copies of disks switched off meanwhile."
     },
     footer = {"%nExample:", "  fermata mark-token-store 's3://tidewell/tokens?region=eu-west-1'"})
 public final class MarkTokenStoreCommand implements Runnable {

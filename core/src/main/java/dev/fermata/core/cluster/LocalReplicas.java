@@ -262,8 +262,9 @@ public final class LocalReplicas {
             bootstrap,
             commands,
             machines.andThen(reconciler::watching));
-    if (nodeState.view().getNodesCount() > 1) {
-      // Only earlier releases founded several nodes with one replica. Its disk may be an old copy.
+    if (nodeState.view().getNodesCount() > 1 || !nodeState.settings().seeds().isEmpty()) {
+      // Earlier releases allowed one replica on several nodes, so the group may have moved away.
+      // A disk that was copied before the second node joined has only its seeds to show for that.
       log.holdLoneVoter();
     }
     if (group != Groups.CONTROL) {

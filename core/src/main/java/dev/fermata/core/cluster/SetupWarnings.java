@@ -16,7 +16,7 @@ public final class SetupWarnings {
     }
     if (view.getReplicasPerShard() == 1) {
       return List.of(
-          "This cluster has several nodes and one replica of each shard, which new clusters may not have. A node that reboots waits for 'fermata unsafe-trust-disk', and no node can be added. Back the cluster up and restore it with three replicas, or drain all nodes but one.");
+          "This cluster has several nodes and one replica of each shard, which new clusters may not have. A node that reboots waits for 'fermata unsafe-trust-disk', and no node can be added. Back the cluster up and restore it with three replicas, or drain all nodes but one, and take them out of its --seeds.");
     }
     if (view.getGroupsList().stream().anyMatch(GroupInfo::getAwaitsStore)) {
       return List.of(

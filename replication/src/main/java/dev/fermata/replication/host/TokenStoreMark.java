@@ -17,7 +17,7 @@ public final class TokenStoreMark {
   private static final String PROBE = "tokens/probe";
 
   private static final String ADVICE =
-      "If it is not mounted, or its URL is misspelt, fix that. If it is new, or was set up before marks existed, run 'fermata mark-token-store URL'";
+      "If it is not mounted, or its URL is misspelt, fix that. If this cluster has used it since before marks existed, run 'fermata mark-token-store URL'. Mark a new place only while every shard has a leader";
 
   private TokenStoreMark() {}
 

@@ -118,6 +118,20 @@ class OldDisksTest {
     assertThat(reasonsAt(node)).contains("no other replica to ask", "unsafe-trust-disk");
   }
 
+  /** The copy's own view has one node, so only the seeds tell that there may be another. */
+  @Test
+  void soDoesADiskThatWasCopiedBeforeTheSecondNodeJoined() {
+    fleet = Fleet.founded(1, 1, 1, 1);
+    assertThat(fleet.machines.get("n1").seeds).containsAll(Fleet.peers("n2"));
+    var old = copyOf("n1");
+    put("n1"); // Under an earlier release, n2 could now join and take over.
+
+    rebootOn("n1", old);
+
+    assertThat(copiesAt("n1")).isEmpty();
+    assertThat(reasonsAt("n1")).contains("no other replica to ask", "--seeds");
+  }
+
   @Test
   void anOperatorEndsThatWaitAndCanDrainTheClusterDownToOneNode() {
     fleet = Fleet.founded(1, 2, 2, 1);
@@ -134,6 +148,7 @@ class OldDisksTest {
     fleet.kill("n2");
     fleet.awaitThat("n2 is forgotten", () -> fleet.view().getNodesCount() == 1);
     assertThat(SetupWarnings.of(fleet.view())).isEmpty();
+    fleet.machines.get("n1").seeds = Fleet.peers("n1");
     rebootOn("n1", copyOf("n1"));
     assertThat(copiesAt("n1")).as("a cluster of one reboots unattended").hasValue(1);
   }
