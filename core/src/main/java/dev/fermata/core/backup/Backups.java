@@ -1,6 +1,7 @@
 package dev.fermata.core.backup;
 
 import dev.fermata.core.control.ControlRequests;
+import dev.fermata.core.control.Stamps;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -158,7 +159,8 @@ public final class Backups {
         .putAllServices(view.getServicesMap())
         .putAllServiceLimits(view.getServiceLimitsMap())
         .putAllServiceRates(view.getServiceRatesMap())
-        .putAllServiceUsers(view.getServiceUsersMap());
+        .putAllServiceUsers(view.getServiceUsersMap())
+        .setStamps(Stamps.recordedIn(view));
   }
 
   private void describe(Manifest.Builder manifest, Position position) {
@@ -239,6 +241,7 @@ public final class Backups {
             .addAllAncestors(manifest.getAncestorsList())
             .putAllTypes(manifest.getTypesMap())
             .putAllGrants(manifest.getGrantsMap())
+            .setStamps(manifest.getStamps())
             .putAllServices(manifest.getServicesMap())
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceRates(manifest.getServiceRatesMap())

@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.RecordedStamps;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.ViewOrBuilder;
@@ -74,6 +75,33 @@ public final class Stamps {
   public static boolean isDeployedAfter(View view, String type, Stamp stamp) {
     return !stamp.equals(NONE)
         && SerialOrder.isBefore(stamp.getPosition(), last(view, "type " + type));
+  }
+
+  /** The stamps that a backup must keep, since a client may repeat a request after a restore. */
+  public static RecordedStamps recordedIn(View view) {
+    var recorded =
+        RecordedStamps.newBuilder()
+            .putAllStamps(view.getStampsMap())
+            .putAllStampFloors(view.getStampFloorsMap());
+    if (view.hasStampFloor()) {
+      recorded.setStampFloor(view.getStampFloor());
+    }
+    return recorded.build();
+  }
+
+  /** Adds a backup's stamps to those that the new cluster has recorded during its restore. */
+  static void inherit(View.Builder view, RecordedStamps backup) {
+    backup
+        .getStampsMap()
+        .forEach(
+            (subject, it) -> view.putStamps(subject, SerialOrder.later(last(view, subject), it)));
+    backup
+        .getStampFloorsMap()
+        .forEach(
+            (owner, it) -> view.putStampFloors(owner, SerialOrder.later(floorOf(view, owner), it)));
+    if (backup.hasStampFloor()) {
+      view.setStampFloor(backup.getStampFloor());
+    }
   }
 
   static boolean isOvertaken(ViewOrBuilder view, ControlRequest request) {

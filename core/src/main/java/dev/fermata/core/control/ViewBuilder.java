@@ -274,6 +274,7 @@ final class ViewBuilder {
       next.putAllServiceRates(restored.getServiceRatesMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());
       next.putAllGrants(restored.getGrantsMap());
+      Stamps.inherit(next, restored.getStamps());
     }
     return next.hasOrigin() ? null : "this cluster was not restored from a backup";
   }

@@ -169,6 +169,30 @@ class GrantRacesTest {
     assertThat(outcome).isEqualTo(Stamps.overtaken());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItAfterAPromotionOrARestore(boolean promotes) {
+    Stamp early = region.done(region.admin()::newStamp);
+    Stamp late = region.done(region.admin()::newStamp);
+    var services = ServiceSettings.of(Map.of("bank", "http://own", "shop", "http://own"));
+    region.<Grant>done(then -> region.admin().grant(ALL, true, late, then));
+    region.<Admin.Deployed>done(
+        then -> region.admin().deploy(SHOP, Region.JAR, services, Set.of(), late, then));
+    region.awaitCuts();
+
+    var standby = Region.standby(2, outside);
+    var heir = promotes ? standby.promoted() : standby.restored();
+
+    Outcome<Grant> grant = heir.fleet.await(then -> heir.admin().grant(ALL, false, early, then));
+    assertThat(grant).isEqualTo(Stamps.overtaken());
+    Outcome<Admin.Deployed> deploy =
+        heir.fleet.await(
+            then -> heir.admin().deploy(SHOP, Region.JAR, services, Set.of(), early, then));
+    assertThat(deploy).isEqualTo(Stamps.overtaken());
+    Stamp fresh = heir.done(heir.admin()::newStamp);
+    heir.<Grant>done(then -> heir.admin().grant(ALL, false, fresh, then));
+  }
+
   @Test
   void manyGrantsOvertakeOnlyTheRequestsOfTheirOwnNamespace() {
     Stamp early = region.done(region.admin()::newStamp);
@@ -183,6 +207,11 @@ class GrantRacesTest {
     var forgotten = new Grant(BINS + 0, SHOP, ALL.rights());
     Outcome<Grant> late = fleet.await(then -> region.admin().grant(forgotten, true, early, then));
     assertThat(late).isEqualTo(Stamps.overtaken());
+
+    region.awaitCuts();
+    var heir = Region.standby(2, outside).promoted();
+    late = heir.fleet.await(then -> heir.admin().grant(forgotten, true, early, then));
+    assertThat(late).as("after a promotion").isEqualTo(Stamps.overtaken());
   }
 
   @Test
