@@ -36,6 +36,15 @@ The simulation has no HTTP, so its clients pass the same gate in `Clients.ask`. 
 - **The old rule for deeds stays readable.** A `Reclaim` in an old log carries it, with its waived services, and must replay to the same state.
 - **A split does not wait for a backup.** It used to write the new shard's image first. The backup now has a gap while that shard writes its own.
 
+## Two holes that a second reader found
+
+**Refusals that show state.** The gate let every 400 and 403 pass, as "a refusal of the request itself". But a 400 can say that a mailbox is exhausted or that no deployed program has a type, and a 403 can show a revocation that the archive lacks.
+The simulation missed it, since its clients hold every refusal but overload. Now those two statuses wait like any other answer, unless the gateway has rejected the request for its form or its credentials. `StandbyGateIT` has one of each.
+
+**Stamps were not in the manifest.** A grant timed out, a later revocation was acknowledged, and after a promotion the grant's retry undid it. Deploys were exposed in the same way.
+One floor at the backup's position would have been smaller, but it refuses every request without a stamp, even the first to change a thing. So the manifest carries the view's stamps and floors, at most 256 stamps for each namespace.
+The cost to each cut was not measured. A backup or a cut of an earlier release has no stamps, and restores as before. `GrantRacesTest` has the history, for a promotion and for a restore.
+
 ## What stays
 
 **The lease.** Answers no longer need it, since a cluster whose chain has ended can make no cut. Its checks of acks and reads in `WriteGate` are gone. But a call that the archive already has can wait for its service's rate for any time, and only the lease stops that once `promote` has returned.

@@ -19,6 +19,8 @@ class StandbyGateIT {
   private record Ask(int status, String method, String path, String body) {}
 
   private static final String PUT = "{'put': [{'channel': 'c', 'key': 'k', 'tuple': {}}]}";
+  private static final String FOREIGN_PUT =
+      "{'put': [{'channel': 'c', 'namespace': 'other', 'key': 'k', 'tuple': {}}]}";
   private static final String APPROVAL = "{'ref': 'boss', 'approved': true}";
 
   @TempDir Path dir;
@@ -55,6 +57,8 @@ class StandbyGateIT {
           List.of(
               new Ask(200, "PUT", "/v1/transactions/t", PUT),
               new Ask(409, "PUT", "/v1/transactions/stock", PUT),
+              new Ask(403, "PUT", "/v1/transactions/ungranted", FOREIGN_PUT),
+              new Ask(400, "PUT", "/v1/workflows/odd", "{'type': 'undeployed', 'input': {}}"),
               new Ask(202, "PUT", "/v1/workflows/another", Rig.purchase("another")),
               new Ask(200, "GET", "/v1/workflows/po", ""),
               new Ask(404, "GET", "/v1/workflows/none", ""),

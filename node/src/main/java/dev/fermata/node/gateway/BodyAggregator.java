@@ -127,7 +127,7 @@ final class BodyAggregator {
     @Override
     public void cut() {
       drop();
-      exchange.refuse(new Problem(400, "The body did not arrive whole."));
+      exchange.reject(new Problem(400, "The body did not arrive whole."));
     }
 
     @Override

@@ -106,7 +106,7 @@ final class BodyParser {
                     if (failure == null) {
                       exchange.handle(body, _ -> then.accept(parsed));
                     } else if (failure.getCause() instanceof IllegalArgumentException badInput) {
-                      exchange.refuse(new Problem(400, String.valueOf(badInput.getMessage())));
+                      exchange.reject(new Problem(400, String.valueOf(badInput.getMessage())));
                     } else {
                       exchange.answerInternalError(failure);
                     }
