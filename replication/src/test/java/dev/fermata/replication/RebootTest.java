@@ -139,6 +139,63 @@ class RebootTest {
     s.expectWhole("ABC");
   }
 
+  /** C's copy takes six seconds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aDroppedVoterOnAProvenDiskIsTakenBackBeforeItHasCaughtUp(String lost) {
+    s.c.stop(MemoryDisk::crash);
+    dropC();
+    writeMuch();
+    s.keepMovingTo("ABC");
+    s.c.start(false);
+    s.runFor(300);
+
+    s.server(lost).stop(MemoryDisk::wipe);
+    s.runFor(10_000);
+    assertThat(s.writeOn("ABC")).isTrue();
+  }
+
+  @Test
+  void oneOnABlankDiskIsNot() {
+    s.c.stop(MemoryDisk::wipe);
+    dropC();
+    writeMuch();
+    s.keepMovingTo("ABC");
+    s.c.start(false);
+    s.runFor(1000);
+
+    assertThat(s.c.isProven()).isFalse();
+    assertThat(s.a.report().learners()).containsExactly("C");
+    assertThat(s.a.report().voters()).containsExactlyInAnyOrder("A", "B");
+  }
+
+  @Test
+  void aVoterThatLeavesAgainBeforeItsPromotionIsNotWaitedFor() {
+    s.c.stop(MemoryDisk::crash);
+    dropC();
+    s.keepMovingTo("ABC");
+    s.c.restart(MemoryDisk::cutPower);
+    assertThat(s.runUntil(() -> !s.a.report().learners().isEmpty(), 3000)).isTrue();
+    s.c.stop(MemoryDisk::crash);
+    s.runFor(10_000);
+    s.b.restart(MemoryDisk::cutPower);
+    assertThat(s.writeOn("AB")).isTrue();
+  }
+
+  /** Leaves two voters, as a rebuild does for a while, and as earlier releases did for long. */
+  private void dropC() {
+    s.runFor(2000);
+    s.a.hashMachine.log.moveTo(Script.names("AB"));
+    s.expectWhole("AB");
+  }
+
+  private void writeMuch() {
+    for (int key = 100; key < 200; key++) {
+      s.a.hashMachine.write(key, 4000);
+    }
+    s.runFor(3000);
+  }
+
   @Test
   void aPowerCutBeforeTheSurvivorsAreNamedWaits() {
     s.c.stop(MemoryDisk::crash);

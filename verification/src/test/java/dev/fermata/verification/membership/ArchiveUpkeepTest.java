@@ -3,13 +3,16 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.control.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryNode;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,11 +88,7 @@ class ArchiveUpkeepTest {
       var id = "t" + i;
       old.<Status>done(then -> old.clients().transact(id, body, then));
       old.fleet.scheduler.runFor(100);
-      for (var node : NODES) {
-        long state = stateBytes(node);
-        long log = old.fleet.machines.get(node).disk.usedBytes() - state;
-        assertThat(log).as("bytes of log").isLessThan(state + (2 << 20));
-      }
+      assertLogsAreBounded();
     }
     old.store.setFull(false);
     old.finish("waiting");
@@ -98,6 +97,42 @@ class ArchiveUpkeepTest {
 
     assertThat(old.archive.cut(lastCut + 1).getShardsList()).anyMatch(ShardCut::getRestarted);
     assertPromotionHas("waiting");
+  }
+
+  /** A stalled standby takes no new work, but the workflows that run go on writing to the log. */
+  @Test
+  void soTheyDoUnderAStandby() {
+    var jar = Program.pack(List.of(Chatter.class));
+    old.<Admin.Deployed>done(then -> old.admin().deploy(jar, Map.of(), then));
+    for (int i = 0; i < 20; i++) {
+      var id = "chatter" + i;
+      old.<Status>done(then -> old.submit(id, "chatter", 50, then));
+    }
+    old.start("waiting", 0);
+    old.awaitCuts();
+    old.store.setFull(true);
+    old.fleet.scheduler.runFor(2_000);
+    long lastCut = old.archive.latest().getNumber();
+
+    for (int i = 0; i < 600; i++) {
+      old.fleet.scheduler.runFor(100);
+      assertLogsAreBounded();
+    }
+    old.store.setFull(false);
+    old.awaitCuts();
+    old.finish("waiting");
+    old.awaitCuts();
+
+    assertThat(old.archive.cut(lastCut + 1).getShardsList()).anyMatch(ShardCut::getRestarted);
+    assertPromotionHas("waiting");
+  }
+
+  private void assertLogsAreBounded() {
+    for (var node : NODES) {
+      long state = stateBytes(node);
+      long log = old.fleet.machines.get(node).disk.usedBytes() - state;
+      assertThat(log).as("bytes of log").isLessThan(state + (2 << 20));
+    }
   }
 
   private void assertPromotionHas(String... ids) {
