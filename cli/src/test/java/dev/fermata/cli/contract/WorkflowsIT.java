@@ -5,6 +5,7 @@ import static dev.fermata.cli.contract.Rig.purchase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.Headers;
 import dev.fermata.cli.contract.FakeServices.Call;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -192,7 +193,12 @@ class WorkflowsIT {
     assertThat(ended.at("/result/quotes")).isEqualTo(json("['flaky']"));
     var sendings = rig.services.quotes("keyed", "flaky");
     assertThat(sendings).hasSize(2);
-    assertThat(sendings.getLast()).isEqualTo(sendings.getFirst());
+    var repeat = sendings.getLast();
+    assertThat(repeat.header("Fermata-Repeat")).startsWith("attempt=2, reason=no-response");
+    var others = new Headers(repeat.headers());
+    others.remove("Fermata-Repeat");
+    assertThat(new FakeServices.Call(repeat.path(), others, repeat.body()))
+        .isEqualTo(sendings.getFirst());
   }
 
   @Test

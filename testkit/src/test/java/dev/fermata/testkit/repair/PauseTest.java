@@ -47,6 +47,7 @@ class PauseTest {
 
     replaceBudget();
     run.resume();
+    retryWithThePostedAnswers(run);
 
     assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(5));
     assertThat(boss.requests()).hasSize(1);
@@ -54,11 +55,12 @@ class PauseTest {
   }
 
   @Test
-  void aFailureOnAStaleTupleIsRewoundAndNotPaused() {
+  void aFailureOnAStaleTupleIsAConflictAndNoFailure() {
     var run = claim(0);
     auditor.next().answer(new Verdict(1));
     replaceBudget();
     boss.next().answer(new Verdict(10));
+    retryWithThePostedAnswers(run);
 
     assertThat(run.result(Verdict.class)).isEqualTo(new Verdict(5));
   }
@@ -70,6 +72,12 @@ class PauseTest {
     boss.next().answer(new Verdict(10));
 
     assertThat(run.abortReason()).isEqualTo("fraud");
+  }
+
+  /** The answers are replies that came under the old budget, so an operator must decide. */
+  private static void retryWithThePostedAnswers(Run run) {
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    run.waive();
   }
 
   private void replaceBudget() {
