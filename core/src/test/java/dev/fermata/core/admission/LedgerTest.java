@@ -16,9 +16,11 @@ class LedgerTest {
   private final MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
 
   @Test
-  void allCeilingsLeaveAFifthOfTheHeap() {
-    assertThat(Stream.of(Use.values()).mapToLong(budget::ceiling).sum())
+  void aFifthOfTheHeapIsLeftOfWhichOpenCutsMayTakeAFifth() {
+    long cuts = budget.ceiling(Use.OPEN_CUTS);
+    assertThat(Stream.of(Use.values()).mapToLong(budget::ceiling).sum() - cuts)
         .isLessThanOrEqualTo(HEAP_BYTES / 5 * 4);
+    assertThat(cuts).isLessThanOrEqualTo(HEAP_BYTES / 5 / 5);
     assertThat(budget.share(Use.IDLE_RUNS)).isLessThanOrEqualTo(budget.ceiling(Use.ACTIVE_RUNS));
     assertThat(budget.share(Use.WAITING_STARTS)).isLessThan(budget.ceiling(Use.OPEN_REQUESTS));
   }

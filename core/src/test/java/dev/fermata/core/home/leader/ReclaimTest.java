@@ -158,9 +158,12 @@ class ReclaimTest {
     return Reclaim.newBuilder().setWorkflow(ID).setNewOwner(newOwner).setNonce(++nonce);
   }
 
+  /** Leaves out the note that says why each call is repeated. */
   private List<Intent> sends(Reclaim.Builder reclaim) {
     var command = HomeCommand.newBuilder().setReclaim(reclaim).build();
-    return home.apply(command, 1).getSends().getIntentsList();
+    return home.apply(command, 1).getSends().getIntentsList().stream()
+        .map(intent -> intent.toBuilder().clearRepeat().build())
+        .toList();
   }
 
   private void intend(Owner worker, Intent intent) {
