@@ -77,6 +77,17 @@ Only a run that has matched on a channel which is not stock pays for that positi
 - **A waiver drops the messages that have come since the match.** It also dropped the new yes that was sent right after it. It now drops only those that its pause had seen.
 - **Waive the replies to those messages at the home.** The old run made them again in its replay, and so owed them again. They are waived in the retry.
 
+## What the simulation found after the merge
+
+- **A second retry lost the doubt of the first (a wrong answer, 1 of about 350 seeds).** A retry clears its mark once it has said everything again, but only the next append recorded what the outside has heard.
+  If the run was retried again between the two, the cut seemed to unsay nothing. A reply to the second question then went to the first wait.
+  Clearing a mark now records the saying at once, with the date of the run that first made it. `LastMomentTest` has the case.
+- **The replays of one review read different times (a needless pause, 1 of 170 seeds).** A replay goes one event beyond a journal that ends in the middle of a slice. If that event read the clock, each replay got the time of its own step.
+  A timeout until a fixed time then differed by a few milliseconds, so a rename was retried, and the reply that had come meanwhile paused the workflow. A review now reads the clock once.
+  The first suspects were the move to a sandbox just before, and the rule that restarts a sleep at once. The sandbox only made the steps slow enough.
+- **A sandbox gave no grounds for a review at a read (a needless pause, 3 of 170 seeds).** Its answer to the worker held only the read and the first claim. If a missing grant stopped that read and the claim was false, the worker saw no conversation, and cut the journal without a review.
+  The pause was first put down to a limit, which would have excused it, but no limit had been reached. A sandbox now adds its unsent events when it reads another namespace's channel. Adding them to every read would cost time quadratic in the reads of a slice. `SandboxedWorkflowsTest` has the case.
+
 ## What it costs, and what is left
 
 - A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.
