@@ -22,6 +22,10 @@ final class Invoices {
       Operation.of("bank", "check", Payment.class).question();
   static final Operation<Invoice, Invoice> SIGN = Operation.of("boss", "sign", Invoice.class);
 
+  /** A test holds this last call to change the invoices. Its posted answer is no reply. */
+  static final Operation<Invoice, Invoice> FILE =
+      Operation.of("archive", "file", Invoice.class).question();
+
   private Invoices() {}
 
   @Workflow
@@ -36,6 +40,7 @@ final class Invoices {
       flow.call(PAY, new Payment(number, references.get(next++)));
     }
     flow.call(SIGN, summary);
+    flow.call(FILE, summary);
   }
 
   /** Three workers have the invoices checked, and look at each answer. Two answers are enough. */
@@ -50,6 +55,7 @@ final class Invoices {
     flow.take(checked, 2);
     workers.cancel();
     flow.call(SIGN, summary);
+    flow.call(FILE, summary);
   }
 
   private static int checkAll(Flow flow, Channel<Invoice> queue, Channel<Invoice> checked) {
@@ -74,6 +80,7 @@ final class Invoices {
           .join();
     }
     flow.call(SIGN, summary);
+    flow.call(FILE, summary);
   }
 
   /** Waits a minute for a check of what is due, and returns whether that came. */
@@ -85,6 +92,7 @@ final class Invoices {
     boolean came = flow.take(checked, Duration.ofMinutes(1)).isPresent();
     check.cancel();
     flow.call(SIGN, summary);
+    flow.call(FILE, summary);
     return came;
   }
 
@@ -95,6 +103,7 @@ final class Invoices {
     var winner = flow.forkEach(List.of(0, 1), (branch, runner) -> run(branch, runner, count));
     flow.call(SIGN, new Invoice(winner.first(1).getFirst()));
     flow.call(PAY, new Payment(summary.number(), 0));
+    flow.call(FILE, summary);
   }
 
   private static int run(Flow flow, int runner, int count) {

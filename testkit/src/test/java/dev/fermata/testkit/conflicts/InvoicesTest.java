@@ -15,12 +15,13 @@ class InvoicesTest {
   void aDrawBeyondTheFirst200InARowThatGoesToAnotherInvoiceIsAConflict() {
     var cluster = TestCluster.of(Invoices.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
-    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
+    var archive = cluster.stub(Invoices.FILE, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
     var run = cluster.start("payAfterManyDraws", new Invoice(0));
-    var signature = boss.next();
+    var filing = archive.next();
     cluster.put(Invoices.DUE, new Invoice(1));
-    signature.answer(new Invoice(0));
+    filing.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(1));
 
     assertConflict(run, "bank/pay");
@@ -33,7 +34,8 @@ class InvoicesTest {
   void anAnswerIsNotKeptForABranchThatChecksItsAnswers() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);
-    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
+    var archive = cluster.stub(Invoices.FILE, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
     cluster.put(Invoices.DUE, new Invoice(3));
     var run = cluster.start("checkInAPool", new Invoice(0));
@@ -41,9 +43,9 @@ class InvoicesTest {
       var check = checks.next();
       check.answer(check.request());
     }
-    var signature = boss.next();
+    var filing = archive.next();
     cluster.put(Invoices.DUE, new Invoice(1));
-    signature.answer(new Invoice(0));
+    filing.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(1));
 
     assertThat(run.isRunning()).as("it still waits").isFalse();
@@ -54,15 +56,16 @@ class InvoicesTest {
   void aWinnerWhoseChangedCallOutlastsTheTimerIsAConflict() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);
-    var bank = cluster.stub(Invoices.PAY, Payment.class);
+    cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
+    var archive = cluster.stub(Invoices.FILE, Invoice.class);
     var boss = cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
     cluster.put(Invoices.DUE, new Invoice(2));
     var run = cluster.start("checkInTime", new Invoice(0));
     checks.next().answer(new Payment(0, 0));
     checks.next().answer(new Payment(0, 0));
-    var payment = bank.next();
+    var filing = archive.next();
     cluster.put(Invoices.DUE, new Invoice(1));
-    payment.answer(new Payment(0, 0));
+    filing.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(5));
 
     assertConflict(run, "boss/sign");
@@ -73,13 +76,14 @@ class InvoicesTest {
   void anItemThatReplacesTheOnlyItemOfAForkTakesItsWholeSleep() {
     var cluster = TestCluster.of(Invoices.class);
     var bank = cluster.stub(Invoices.PAY, Payment.class).answer(payment -> payment);
-    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
+    var archive = cluster.stub(Invoices.FILE, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
     var run = cluster.start("payLater", new Invoice(0));
-    var signature = boss.next();
+    var filing = archive.next();
     cluster.put(Invoices.DUE, new Invoice(1));
     cluster.take(Invoices.DUE, new Invoice(2), 1);
-    signature.answer(new Invoice(0));
+    filing.answer(new Invoice(0));
     cluster.skip(Duration.ofMinutes(55));
     assertWaits(run);
 
@@ -92,13 +96,14 @@ class InvoicesTest {
   void aChangedCallGetsTheTimeThatAnExpiredTimerAllowed() {
     var cluster = TestCluster.of(Invoices.class);
     var checks = cluster.stub(Invoices.CHECK, Payment.class);
-    var boss = cluster.stub(Invoices.SIGN, Invoice.class);
+    cluster.stub(Invoices.SIGN, Invoice.class).answer(invoice -> invoice);
+    var archive = cluster.stub(Invoices.FILE, Invoice.class);
     cluster.put(Invoices.DUE, new Invoice(2));
     var run = cluster.start("checkOrGiveUp", new Invoice(0));
-    var signature = boss.next();
+    var filing = archive.next();
     checks.answer(payment -> payment);
     cluster.put(Invoices.DUE, new Invoice(1));
-    signature.answer(new Invoice(0));
+    filing.answer(new Invoice(0));
 
     assertThat(run.result(Boolean.class)).as("the changed check came in time").isTrue();
   }
