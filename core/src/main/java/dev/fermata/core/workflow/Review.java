@@ -173,11 +173,27 @@ public final class Review {
       return adopt(replay);
     } else if (unanswered != null) {
       // A debit after an approval is simply made again. Older matches are judged after that.
-      return retry(unanswered);
+      return retry(saysTheSame ? sparingUnreadMessages(unanswered) : unanswered);
     } else if (!replay.blockedOn().isEmpty()) {
       return Ruling.newBuilder().setBlocked(claims(replay.blockedOn()));
     }
     return pauseUnlessDecided(replay, saysTheSame);
+  }
+
+  /**
+   * A retry from before a wait would be paused at a message that has come too late for that wait.
+   * So a false match after the last wait goes first, since it may be all that makes a difference.
+   */
+  private long sparingUnreadMessages(long unanswered) {
+    if (timeline.messagesAfter(unanswered).isEmpty()) {
+      return unanswered;
+    }
+    for (var change : compared.changes.tailMap(unanswered, true).entrySet()) {
+      if (!change.getValue().hasTimedOut() && !timeline.hasListenedAfter(change.getKey())) {
+        return change.getKey();
+      }
+    }
+    return unanswered;
   }
 
   private Ruling.Builder pauseUnlessDecided(Replay replay, boolean saysTheSame) {
