@@ -6,6 +6,7 @@ import dev.fermata.core.schema.Intent;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -65,9 +66,11 @@ final class OldCalls {
   }
 
   void answered(ByteString call) {
-    if (!calls.isEmpty() || !deeds.isEmpty()) {
-      calls.remove(Keys.number(call));
-      deeds.remove(Keys.number(call));
+    if (calls.isEmpty() && deeds.isEmpty()) {
+      return;
+    }
+    boolean wasOld = calls.remove(Keys.number(call));
+    if (deeds.remove(Keys.number(call)) || wasOld) {
       store();
     }
   }
@@ -85,30 +88,41 @@ final class OldCalls {
                         || firstFiringOf(it) == Integer.MAX_VALUE));
   }
 
-  /** Whether this answer or firing must wait for an older one. */
-  boolean holdsBack(KnownCall ended) {
+  /**
+   * Returns a test of whether an answer or a firing must wait for an older one. It holds until the
+   * run next moves, so that a wide fork is searched once and not for each of its answers.
+   */
+  Predicate<KnownCall> heldBack() {
     if (calls.isEmpty()) {
-      return false;
-    } else if (isBehindATimer(ended)) {
-      return true;
-    } else if (!ended.isTimer()) {
-      return false;
+      return _ -> false;
     }
-    var held = interpreter.calls().deliverable().first(this::isBehindATimer);
-    return held != null
-        && !calls.contains(Keys.number(ended.key))
-        && !held.isTimer()
-        && held.place < Math.min(ended.place, firstFiringOf(Objects.requireNonNull(ended.intent)));
+    int firstFiring =
+        awaited()
+            .filter(it -> it.getKind() == Intent.Kind.TIMER)
+            .mapToInt(this::firstFiringOf)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    Predicate<KnownCall> isBehindATimer = call -> endedAfter(call, firstFiring);
+    var held = interpreter.calls().deliverable().first(isBehindATimer);
+    if (held == null || held.isTimer()) {
+      return isBehindATimer;
+    }
+    return isBehindATimer.or(
+        ended ->
+            ended.isTimer()
+                && !calls.contains(Keys.number(ended.key))
+                && held.place
+                    < Math.min(ended.place, firstFiringOf(Objects.requireNonNull(ended.intent))));
   }
 
-  private boolean isBehindATimer(KnownCall call) {
+  /** Whether this is an old call that first ended after that place in the order of answers. */
+  private boolean endedAfter(KnownCall call, int place) {
     boolean hasEnded =
         call.hasFired() || (call.answer != null && KnownCalls.isResponse(call.answer));
-    if (!hasEnded || !calls.contains(Keys.number(call.key))) {
-      return false;
-    }
-    int place = call.isTimer() ? firstFiringOf(Objects.requireNonNull(call.intent)) : call.place;
-    return awaited().anyMatch(it -> it.getKind() == Intent.Kind.TIMER && firstFiringOf(it) < place);
+    return hasEnded
+        && calls.contains(Keys.number(call.key))
+        && place
+            < (call.isTimer() ? firstFiringOf(Objects.requireNonNull(call.intent)) : call.place);
   }
 
   private Stream<Intent> awaited() {
