@@ -127,9 +127,10 @@ final class Questions {
 
   /** It polls until a fixed time, so a later run has fewer waits. */
   @Workflow
-  static String pollsUntilADeadline(Flow flow, Text unused) {
+  static String pollsUntilADeadline(Flow flow, Text question) {
     var deadline = flow.now().plus(Duration.ofMinutes(40));
     var price = flow.read(PRICES).text();
+    mail(flow, question);
     while (flow.now().isBefore(deadline)) {
       var reply = flow.take(REPLIES, PATIENCE);
       if (reply.isPresent()) {
@@ -189,6 +190,13 @@ final class Questions {
     return voters;
   }
 
+  /** Mails the question, unless it is empty. Only a tuple that follows a mail is a reply. */
+  private static void mail(Flow flow, Text question) {
+    if (!question.text().isEmpty()) {
+      flow.call(MAIL, question);
+    }
+  }
+
   private static void ask(Flow flow, Asking asking, String text) {
     switch (asking) {
       case DEED -> flow.call(MAIL, new Text(text));
@@ -199,14 +207,17 @@ final class Questions {
   }
 
   @Workflow
-  static String listensAboutAPrice(Flow flow, Text unused) {
-    return pass(flow, flow.read(PRICES).text() + " " + reply(flow) + " " + reply(flow));
+  static String listensAboutAPrice(Flow flow, Text question) {
+    var price = flow.read(PRICES).text();
+    mail(flow, question);
+    return pass(flow, price + " " + reply(flow) + " " + reply(flow));
   }
 
   /** At the other price, nobody takes the second reply. */
   @Workflow
-  static String listensLess(Flow flow, Text unused) {
+  static String listensLess(Flow flow, Text question) {
     boolean twice = flow.read(PRICES).text().equals("old");
+    mail(flow, question);
     return pass(flow, reply(flow) + (twice ? " " + reply(flow) : ""));
   }
 
@@ -296,9 +307,10 @@ final class Questions {
   }
 
   @Workflow
-  static String hasAChoice(Flow flow, Text unused) {
+  static String hasAChoice(Flow flow, Text question) {
     var reply = REPLIES.take();
     var first = flow.await(reply.or(PRICES.read()), PATIENCE);
+    mail(flow, question);
     return pass(
         flow, first.map(it -> it.has(reply) ? "reply " : "price ").orElse("") + reply(flow));
   }

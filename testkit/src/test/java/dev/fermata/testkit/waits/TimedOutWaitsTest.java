@@ -5,6 +5,7 @@ import static dev.fermata.testkit.waits.Questions.REPLIES;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
@@ -21,10 +22,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A wait that has timed out claims that nothing is left beyond what the workflow takes later. */
+/**
+ * A wait that has timed out claims that nothing is left beyond what the workflow takes later. If
+ * the workflow has asked for a tuple, a rewind gives it to another wait only by a waiver. If it has
+ * said nothing, the tuple is no reply, and a retry gives it to the first wait that matches.
+ */
 @ParameterizedClass(name = "with checkpoints and failovers: {0}")
 @ValueSource(booleans = {false, true})
 class TimedOutWaitsTest {
+  private static final Text QUESTION = new Text("well?");
+
   private final boolean rough;
   private final TestCluster cluster;
   private final Stub<Text, Text> mail;
@@ -116,7 +123,9 @@ class TimedOutWaitsTest {
     reply("yes");
     reply("yes");
 
-    assertThat(pass(run)).isEqualTo("yes yes yes");
+    gate.next().answer(new Text(""));
+    waiveALateTuple(run);
+    assertThat(run.result(String.class)).isEqualTo("yes yes yes");
   }
 
   @Test
@@ -141,7 +150,9 @@ class TimedOutWaitsTest {
     var run = afterTimeouts("dropsTheTaker", 1);
     reply("yes");
 
-    assertThat(pass(run)).isEqualTo("yes");
+    gate.next().answer(new Text(""));
+    waiveAChange(run);
+    assertThat(run.result(String.class)).isEqualTo("yes");
   }
 
   @Test
@@ -149,6 +160,7 @@ class TimedOutWaitsTest {
     var run = afterTimeouts("looksAndDropsTheTaker", 1);
     reply("yes");
     gate.next().answer(new Text(""));
+    waiveAChange(run);
     cluster.skip(ofMinutes(1));
 
     assertThat(run.isRunning()).isFalse();
@@ -166,12 +178,24 @@ class TimedOutWaitsTest {
   }
 
   @Test
-  void aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate() {
+  void aChoiceThatHasAskedDoesNotGetTheReplyOfALaterWait() {
+    var run = cluster.start("hasAChoice", QUESTION);
+    cluster.skip(ofMinutes(11));
+    reply("yes");
+    cluster.put(PRICES, new Text("new"));
+    gate.next().answer(new Text(""));
+
+    Outcomes.assertChangedSinceAReply(run);
+    assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  @Test
+  void aSilentChoiceIsRetriedAndGetsTheTupleThatCameFirst() {
     var run = afterTimeouts("hasAChoice", 1);
     reply("yes");
     cluster.put(PRICES, new Text("new"));
 
-    assertThat(pass(run)).isEqualTo("price yes");
+    assertThat(pass(run)).isEqualTo("reply none");
   }
 
   @Test
@@ -184,27 +208,41 @@ class TimedOutWaitsTest {
   }
 
   @Test
-  void theEarlierWaitGetsTheSpareTupleAndNotTheOneThatWasTaken() {
+  void aSpareTupleAfterAReplyReachesTheEarlierWaitOnlyByAWaiver() {
     var run = afterTimeouts("asksTwice", 1);
     reply("yes");
     reply("spare");
+    gate.next().answer(new Text(""));
 
-    assertThat(pass(run)).isEqualTo("spare yes");
+    waiveAChange(run);
+    assertThat(run.result(String.class)).isEqualTo("yes spare");
+    assertThat(mail.requests()).hasSize(2);
+  }
+
+  @Test
+  void aSilentRetryGivesATupleToTheFirstWait() {
+    var run = atTheOldPrice("listensAboutAPrice", 1);
+    reply("yes");
+    changeThePrice();
+
+    assertThat(pass(run)).isEqualTo("new yes none");
+    assertThat(cluster.count(REPLIES)).isZero();
   }
 
   @Test
   void aRewindToAnEarlierMatchLeavesATupleWithTheWaitThatTookIt() {
-    var run = atTheOldPrice("listensAboutAPrice", 1);
+    var run = atTheOldPrice("listensAboutAPrice", QUESTION, 1);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
+    acceptThePrice(run);
     assertThat(run.result(String.class)).isEqualTo("new none yes");
   }
 
   @Test
-  void aRestartedWaitGetsAnyOtherTupleAsASpareOne() {
+  void aSilentRetryGetsItsTuplesInTheOrderInWhichTheyCame() {
     var run = atTheOldPrice("listensAboutAPrice", 1);
     reply("yes");
     changeThePrice();
@@ -213,35 +251,37 @@ class TimedOutWaitsTest {
     reply("spare");
 
     cluster.skip(ofMinutes(10));
-    assertThat(run.result(String.class)).isEqualTo("new spare yes");
+    assertThat(run.result(String.class)).isEqualTo("new yes spare");
   }
 
   @Test
   void aTupleThatNoLaterWaitTakesAnyMoreNeedsAWaiver() {
-    var run = atTheOldPrice("listensLess", 1);
+    var run = atTheOldPrice("listensLess", QUESTION, 1);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    waiveALateTuple(run);
+    waiveAChange(run);
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
 
   @Test
-  void aRestartedWaitIgnoresTheReplyToADeedThatItOwes() {
+  void aReplyThatFollowsAChangeStaysWithTheSecondQuestion() {
     var run = atTheOldPrice("asksAboutAPrice", 1);
     changeThePrice();
     reply("yes");
     cluster.skip(ofMinutes(11));
+    gate.next().answer(new Text(""));
 
-    assertThat(pass(run)).isEqualTo("new none yes");
+    acceptThePrice(run);
+    assertThat(run.result(String.class)).isEqualTo("new none yes");
     assertThat(mail.requests()).hasSize(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"old", "new"})
-  void aWaitIsKnownThoughARewindAddsOrRemovesOthersBeforeIt(String checked) {
+  void aReplyIsInDoubtAfterARetryThatAddsOrRemovesWaits(String checked) {
     cluster.put(PRICES, new Text("old"));
     var run = cluster.start("checksAPrice", new Text(checked));
     cluster.skip(ofMinutes(11));
@@ -249,7 +289,8 @@ class TimedOutWaitsTest {
     reply("yes");
     cluster.skip(ofMinutes(11));
 
-    assertThat(pass(run)).isEqualTo("new none yes");
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(cluster.count(REPLIES)).isOne();
     assertThat(mail.requests()).hasSize(2);
   }
 
@@ -260,24 +301,18 @@ class TimedOutWaitsTest {
     reply("yes");
     cluster.skip(ofMinutes(31));
 
+    acceptThePrice(run);
     assertThat(run.result(String.class)).isEqualTo("new 3 reminders");
     assertThat(mail.requests()).hasSize(3);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "NONE, DEED",
-    "MOVED, DEED",
-    "NONE, QUESTION",
-    "MOVED, QUESTION",
-    "NONE, DEED_IN_A_BRANCH",
-    "MOVED, NOTHING"
-  })
-  void aLateTupleGoesToTheWaitThatFollowsTheSameCall(Change change, Asking asking) {
-    var run = rewoundAfterAYes(new Variation(change, asking));
+  @EnumSource(names = {"DEED", "QUESTION", "DEED_IN_A_BRANCH"})
+  void aLateTupleGoesToTheWaitThatFollowsTheSameCall(Asking asking) {
+    var run = rewoundAfterAYes(new Variation(Change.NONE, asking));
 
     assertThat(run.result(String.class)).isEqualTo("none yes");
-    assertThat(mail.requests()).hasSize(asking == Asking.NOTHING ? 0 : 2);
+    assertThat(mail.requests()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -286,19 +321,36 @@ class TimedOutWaitsTest {
     "WAIT_ADDED, DEED",
     "WAIT_REMOVED, DEED",
     "OTHER_PATTERN, QUESTION",
-    "OTHER_PATTERN, NOTHING",
-    "WAIT_ADDED, NOTHING",
-    "WAIT_REMOVED, NOTHING",
     "WAIT_ADDED, QUESTION",
     "WAIT_REMOVED, QUESTION",
     "NO_TIME_LEFT, DEED",
-    "NO_TIMEOUT, NOTHING"
+    "MOVED, DEED",
+    "MOVED, QUESTION"
   })
   void aLateTupleThatMayGoToTheEarlierWaitPausesTheWorkflow(Change change, Asking asking) {
     var run = rewoundAfterAYes(new Variation(change, asking));
 
-    Outcomes.assertDoubtsAReply(run);
+    assertCannotBeAccepted(run);
+    assertThat(mail.requests()).hasSize(2);
     assertThat(cluster.count(REPLIES)).isOne();
+  }
+
+  /** The wait that is added takes the tuple, and shows that by a second tuple among the prices. */
+  @ParameterizedTest
+  @CsvSource({
+    "MOVED, yes none, 1",
+    "OTHER_PATTERN, yes none, 1",
+    "WAIT_ADDED, none none, 2",
+    "WAIT_REMOVED, yes none, 1",
+    "NO_TIMEOUT, yes none, 1"
+  })
+  void aTupleThatNobodyAskedForGoesToTheFirstWaitOfTheRetry(
+      Change change, String result, int prices) {
+    var run = rewoundAfterAYes(new Variation(change, Asking.NOTHING));
+
+    assertThat(run.result(String.class)).isEqualTo(result);
+    assertThat(cluster.count(REPLIES)).isZero();
+    assertThat(cluster.count(PRICES)).isEqualTo(prices);
   }
 
   @Test
@@ -306,48 +358,56 @@ class TimedOutWaitsTest {
     var run = rewoundAfterAYes(new Variation(Change.NO_TIMEOUT, Asking.DEED));
     reply("no");
 
-    waiveALateTuple(run);
+    waiveAChange(run);
     assertThat(run.result(String.class)).isEqualTo("yes no");
   }
 
   @Test
-  void whatAWaiverHasDecidedOutlastsTheNextRewind() {
+  void aWaiverDoesNotCoverTheNextChange() {
     var run = atTheOldPrice("confirmsAPrice", 1);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     reply("no");
-    waiveALateTuple(run);
+    waiveAChange(run);
     cluster.skip(ofMinutes(1));
     cluster.put(PRICES, new Text("newer"));
     cluster.take(PRICES, new Text("new"), 1);
     gate.next().answer(new Text(""));
 
+    // It is paused at the changed price, or else at the first reply after a retry.
+    assertThat(run.paused().getDetail())
+        .containsAnyOf(Conflicts.OVER_A_CHANGE, Conflicts.OVER_A_REPLY)
+        .doesNotContain("--accept");
+    assertThat(cluster.count(REPLIES)).isEqualTo(2);
+    run.waive();
     assertThat(pass(run)).isEqualTo("newer yes no");
+    assertThat(mail.requests()).hasSize(2);
   }
 
   @Test
   void aWorkflowGoesOnOnceTheLateTupleIsTakenAway() {
-    var run = rewoundAfterAYes(new Variation(Change.WAIT_ADDED, Asking.NOTHING));
+    var run = rewoundAfterAYes(new Variation(Change.WAIT_ADDED, Asking.DEED));
+    assertCannotBeAccepted(run);
     cluster.take(REPLIES, new Text("yes"), 1);
     run.waive();
 
     assertThat(run.result(String.class)).isEqualTo("none none");
+    assertThat(cluster.count(PRICES)).isOne();
+    assertThat(mail.requests()).hasSize(2);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"MOVED", "OTHER_PATTERN"})
-  void aChangedWaitIgnoresTheReplyToADeedThatItOwes(Change change) {
+  void aChangedWaitDoubtsTheReplyToADeedThatItOwes(Change change) {
     var run = atTheOldPrice("varies", new Variation(change, Asking.DEED), 1);
     changeThePrice();
     reply("yes");
     cluster.skip(ofMinutes(11));
 
-    if (change == Change.MOVED) {
-      assertThat(pass(run)).isEqualTo("none yes");
-    } else {
-      Outcomes.assertDoubtsAReply(run);
-    }
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(cluster.count(REPLIES)).isOne();
+    assertThat(mail.requests()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -356,8 +416,10 @@ class TimedOutWaitsTest {
     var run = atTheOldPrice("remindsForEver", new Variation(Change.NONE, asking), 3);
     reply("yes");
     changeThePrice();
+    gate.next().answer(new Text(""));
 
-    assertThat(pass(run)).isEqualTo("new 3 reminders");
+    acceptThePrice(run);
+    assertThat(run.result(String.class)).isEqualTo("new 3 reminders");
     assertThat(mail.requests()).hasSize(3);
   }
 
@@ -370,7 +432,9 @@ class TimedOutWaitsTest {
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
+    acceptThePrice(run);
     assertThat(run.result(String.class)).isEqualTo("new none yes");
+    assertThat(mail.requests()).hasSize(1);
   }
 
   @Test
@@ -384,40 +448,53 @@ class TimedOutWaitsTest {
 
   @Test
   void noNewDeedFollowsATimeoutThatPassedOverALateTuple() {
-    var run = atTheOldPrice("pollsUntilADeadline", 3);
+    var run = atTheOldPrice("pollsUntilADeadline", QUESTION, 3);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(11));
 
-    assertThat(mail.requests()).isEmpty();
-    run.resume();
-    assertThat(run.paused().getDetail()).contains("you never replied");
-    assertThat(mail.requests()).isEmpty();
-    run.waive();
-    cluster.skip(ofMinutes(1));
-    assertThat(mail.requests()).hasSize(1);
-    assertThat(cluster.count(REPLIES)).isOne();
+    acceptThePrice(run);
+    assertThat(run.result(String.class)).isEqualTo("new yes");
+    assertThat(mail.requests()).containsExactly(QUESTION);
   }
 
   @Test
-  void aLoopThatPollsIsNotPausedByAnotherBranchsRewind() {
-    var run = atTheOldPrice("pollsBesideAPrice", 3);
+  void aSilentRetryTakesTheLateTupleAndSendsNoDeed() {
+    var run = atTheOldPrice("pollsUntilADeadline", 3);
     reply("yes");
     changeThePrice();
 
-    assertThat(pass(run)).isEqualTo("new 4 polls");
+    assertThat(pass(run)).isEqualTo("new yes");
+    assertThat(mail.requests()).isEmpty();
   }
 
   @Test
-  void aReplyStaysBehindAsManyEqualDeedsAsWereSentBeforeIt() {
+  void aReplyInOneBranchPausesTheRewindOfAnother() {
+    var run = atTheOldPrice("pollsBesideAPrice", 3);
+    reply("yes");
+    changeThePrice();
+    gate.next().answer(new Text(""));
+
+    assertCannotBeAccepted(run);
+    assertThat(mail.requests()).isEmpty();
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("new 1 polls");
+    assertThat(mail.requests()).containsExactly(new Text("new"));
+  }
+
+  @Test
+  void aReplyPassesEqualDeedsOnlyByAWaiver() {
     var run = atTheOldPrice("asksTheSame", 1);
     reply("yes");
     changeThePrice();
     gate.next().answer(new Text(""));
     cluster.skip(ofMinutes(21));
 
-    assertThat(run.result(String.class)).isEqualTo("none yes none");
+    assertCannotBeAccepted(run);
+    assertThat(mail.requests()).hasSize(2);
+    run.waive();
+    assertThat(run.result(String.class)).isEqualTo("yes none none");
     assertThat(mail.requests()).hasSize(3);
   }
 
@@ -444,15 +521,36 @@ class TimedOutWaitsTest {
 
   /** A plain resume only leads to the same pause. */
   private void waiveALateTuple(Run run) {
-    assertThat(run.status().getPaused().getReason()).isEqualTo("conflict");
+    Outcomes.assertDoubtsAReply(run);
     run.resume();
     Outcomes.assertDoubtsAReply(run);
     run.waive();
   }
 
-  private Run atTheOldPrice(String type, Variation how, int timeouts) {
+  private void waiveAChange(Run run) {
+    assertCannotBeAccepted(run);
+    run.resume();
+    assertCannotBeAccepted(run);
+    run.waive();
+  }
+
+  /** It is paused over a change after which its waits would not get what they got. */
+  private void assertCannotBeAccepted(Run run) {
+    Outcomes.assertChangedSinceAReply(run);
+    assertThat(run.paused().getDetail()).doesNotContain("--accept");
+  }
+
+  /** The new price reaches the result after a reply, so an operator has to accept it. */
+  private void acceptThePrice(Run run) {
+    Outcomes.assertChangedSinceAReply(run);
+    assertThat(run.paused().getDetail()).containsSubsequence("\"old\"", "\"new\"", "--accept");
+    assertThat(cluster.count(REPLIES)).isOne();
+    run.accept();
+  }
+
+  private Run atTheOldPrice(String type, Record input, int timeouts) {
     cluster.put(PRICES, new Text("old"));
-    var run = cluster.start(type, how);
+    var run = cluster.start(type, input);
     cluster.skip(ofMinutes(10L * timeouts + 1));
     return run;
   }
