@@ -87,6 +87,9 @@ Only a run that has matched on a channel which is not stock pays for that positi
   The first suspects were the move to a sandbox just before, and the rule that restarts a sleep at once. The sandbox only made the steps slow enough.
 - **A sandbox gave no grounds for a review at a read (a needless pause, 3 of 170 seeds).** Its answer to the worker held only the read and the first claim. If a missing grant stopped that read and the claim was false, the worker saw no conversation, and cut the journal without a review.
   The pause was first put down to a limit, which would have excused it, but no limit had been reached. A sandbox now adds its unsent events when it reads another namespace's channel. Adding them to every read would cost time quadratic in the reads of a slice. `SandboxedWorkflowsTest` has the case.
+- **A debit's retry took a harmless change along (a needless pause, 1 of about 1,300 seeds).** With no reply taken, the run was retried from its first false match, and a wait after that match then paused at a message that had come too late for it.
+  If the replay says the same and a message is unread, a false match after the last wait is now retried first. `ExpiredOfferTest` has the case.
+- **One test had passed only because of the lost doubt.** A run that had ended was retried from a harmless change with no replay, to save time, and its takes then met tuples that an earlier retry had got. That shortcut is now skipped after a retry, if a wait follows the match.
 
 ## What it costs, and what is left
 

@@ -149,8 +149,10 @@ public final class Review {
 
   private boolean mustBeRetried(long match) {
     boolean isAllThereIs = match == firstChange() && timeline.messagesAfter(match).isEmpty();
+    // The tuples that an earlier retry has got are new, and would look like replies in another.
+    boolean mayPause = history.getConversation().hasDoubt() && timeline.hasListenedAfter(match);
     return timeline.restartsTimersAfter(match, hasEnded())
-        || (isAllThereIs && hasEnded() && !timeline.hasSeenTheTimeAfter(match));
+        || (isAllThereIs && hasEnded() && !mayPause && !timeline.hasSeenTheTimeAfter(match));
   }
 
   private Ruling.Builder judge(Replay replay) {
