@@ -91,13 +91,32 @@ Only a run that has matched on a channel which is not stock pays for that positi
   If the replay says the same and a message is unread, a false match after the last wait is now retried first. `ExpiredOfferTest` has the case.
 - **One test had passed only because of the lost doubt.** A run that had ended was retried from a harmless change with no replay, to save time, and its takes then met tuples that an earlier retry had got. That shortcut is now skipped after a retry, if a wait follows the match.
 
+## What a second reading found
+
+A model that had not written the code read it, and named seven wrong answers. `PolledRepliesTest` has the six that are fixed.
+
+| The wrong answer | The cause | The fix |
+| --- | --- | --- |
+| A polled yes without fields bought at a new price | The retry found it at its first look, which follows no timer | The state remembers, through all cuts, each channel on which a run has found nothing and then slept. Any earlier timer counts too, and not only the last answer. |
+| Counted votes bought at a new price | A count picks no tuple, so it was never a reply | It is a reply of unknown date. |
+| A peek after a reminder was no reply, and a peek at an old tuple made a timer early | A peek was a reply exactly if it followed a timer | A peek is dated like a match, and passes the guard. A second memo keeps the date for a retry, which does not read again. |
+| A message that no wait took made a timer early | Any message put off the restart of timers, even at the end | At the end only replies count. |
+| A late yes to the first question bought at the second price | A run that had only looked had "asked nobody" | A look after a saying counts as listening. |
+| A waiver that was not needed covered a later change | Only a retry spent it | A resumed run that holds one is checked at once, and a check that passes spends it. |
+
+The reader proposed to drop the exemption of exact patterns, except for tuples that the run had seen before. On a shared channel only a tuple without fields has an exact pattern, so `exactly(yes)` was a reply already,
+and the exemption is just that of undeclared counted stock. To drop it would have paused those programs.
+Binding a waiver to the changed values, like an acceptance, was considered too. A busy balance changes again before any operator can act, so its pause could never have been waived.
+
 ## What it costs, and what is left
 
 - A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.
 - Undeclared data that is rewritten after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
 - After a reply no timer starts again, and a workflow that listens may send a deed after a timeout that began before the change.
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
-- A look for copies of one exact tuple is no reply, unless it follows a timer. It has the shape of counted stock and of the check in line 5.
+- A look for tuples without fields is no reply, unless a timer has fired in the run or the workflow has polled that channel. It has the shape of counted stock.
+- A count does not date its tuples, so any count above zero that follows a call or a report is a reply, unless its channel is stock.
+- A workflow that release 804cb734 had finished rewinding keeps the replies that it was given then ([bug 2000](bugs/2000-finished-rewind-keeps-its-yes.md)).
 - Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
 - The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored.
   The estimate of 1,100 new lines had left out the guard, the dating of tuples and the order of old answers.

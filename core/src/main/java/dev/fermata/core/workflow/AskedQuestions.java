@@ -214,6 +214,6 @@ final class AskedQuestions {
       return finding.getReplyTo() > 0
           || (mayFollowASaying && run.conversation().mayHoldAReply(match, finding));
     }
-    return next.getVerb() == Event.Verb.RECEIVE;
+    return next.getVerb() == Event.Verb.RECEIVE || next.getReplyTo() > 0;
   }
 }

@@ -10,9 +10,10 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ public final class Conversation {
 
   private boolean hasReadData;
 
+  /** The channels on which a look has found nothing since the last sleep began. */
+  private final Set<String> missed = new LinkedHashSet<>();
+
   /** The journal must be at its checkpoint. */
   Conversation(Interpreter interpreter, JournalTail journal, Inherited inherited) {
     this.interpreter = interpreter;
@@ -62,6 +66,9 @@ public final class Conversation {
     var stored = inherited.state();
     state = stored == null ? ConversationState.newBuilder() : stored.toBuilder();
     guard = new ReplyGuard(interpreter, journal, state, inherited);
+    if (state.getFirstTimer() >= journal.length()) {
+      state.clearFirstTimer();
+    }
     // A checkpoint does not say what came before it.
     lastInput = journal.position();
     hasReadData = journal.position() > 0;
@@ -73,6 +80,7 @@ public final class Conversation {
 
   /** Notes a check that came after a drain, and before the drained progress was appended. */
   public static void checkedAt(ConversationState.Builder state, Position position) {
+    spendWaiver(state);
     int last = state.getSayingsCount() - 1;
     if (last >= 0
         && state.getSayings(last).getEvents() == state.getEvents()
@@ -101,17 +109,20 @@ public final class Conversation {
     return state.hasDoubt() && saying.getAfter().equals(state.getDoubt().getSaidAfter());
   }
 
+  /**
+   * A waiver is for the change that its pause has shown. A check that passes shows that is gone.
+   */
+  private static void spendWaiver(ConversationState.Builder state) {
+    if (state.getHoldsRetryWaiver()) {
+      state.clearHoldsRetryWaiver().setRetryWaivers(state.getRetryWaivers() + 1);
+    }
+  }
+
   /** Whether the branch waits for a message, or for a tuple that is not stock. */
   static boolean listens(@Nullable Wait wait) {
-    if (!(wait instanceof Wait.Matching match) || !Inputs.listens(match)) {
-      return false;
-    }
-    for (int want = 0; want < match.wants().size(); want++) {
-      if (match.mayCarryAReply(want)) {
-        return true;
-      }
-    }
-    return match.hasMailbox();
+    return wait instanceof Wait.Matching match
+        && Inputs.listens(match)
+        && (match.mayCarryAReply() || match.hasMailbox());
   }
 
   static boolean isPosted(Intent call, Answer answer) {
@@ -137,8 +148,17 @@ public final class Conversation {
     return hasReadData;
   }
 
+  /** Whether a check must find out if an operator's waiver is still needed. */
+  boolean holdsAWaiver() {
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+    }
+    return state.getHoldsRetryWaiver();
+  }
+
   void checked(Position position) {
     present = SerialOrder.later(present, position);
+    spendWaiver(state);
   }
 
   /** The same for a check of what the last drain has said. */
@@ -153,21 +173,28 @@ public final class Conversation {
         && interpreter.tree().branches().stream().anyMatch(it -> listens(it.waitingFor));
   }
 
-  /**
-   * Whether one of the finding's tuples may be a reply. A look for copies of one known tuple is
-   * none, since it learns only whether they are there, unless it polls for them.
-   */
+  /** Whether one of the tuples that the finding has picked or counted may be a reply. */
   boolean mayHoldAReply(Wait.Matching match, Finding finding) {
+    if (finding.hasSnapshot()) {
+      return false;
+    }
     for (var pick : finding.getPicksList()) {
-      int want = pick.getWant();
-      if (match.mayCarryAReply(want)
-          && (Inputs.listens(match)
-              || !Patterns.isExact(match.wants().get(want).pattern())
-              || followsATimer())) {
-        return !finding.hasSnapshot();
+      if (mayFindAReply(match, pick.getWant())) {
+        return true;
       }
     }
-    return false;
+    return finding.getCount() > 0 && mayFindAReply(match, 0);
+  }
+
+  /**
+   * A look for tuples without fields is one at stock, unless it waits, polls or follows a timer.
+   */
+  private boolean mayFindAReply(Wait.Matching match, int want) {
+    return match.mayCarryAReply(want)
+        && (Inputs.listens(match)
+            || !match.isForBareCopies(want)
+            || followsATimer()
+            || state.getPolledChannelsList().contains(match.subject()));
   }
 
   /** Adds to a new finding what a review needs to know of its time. The guard may refuse it. */
@@ -176,13 +203,26 @@ public final class Conversation {
     var readAt = pages.readAt(match.wants(), finding);
     var dated = finding;
     if (readAt != null) {
-      checked(readAt);
+      present = SerialOrder.later(present, readAt);
       dated = dated.toBuilder().setReadAt(readAt).build();
     }
     if (!mayHoldAReply(match, finding)) {
       return dated;
     }
-    var cameAt = pages.cameBy(match.wants(), finding, match::mayCarryAReply);
+    // A count does not say when its tuples were put.
+    var cameAt =
+        finding.getPicksCount() == 0
+            ? null
+            : pages.cameBy(match.wants(), finding, match::mayCarryAReply);
+    return dated.toBuilder().setReplyTo(admit(branch, match, cameAt)).build();
+  }
+
+  /**
+   * Returns the `reply_to` of tuples that may be a reply. The guard may refuse them.
+   *
+   * @param cameAt when the last of them was put, or null if that is unknown
+   */
+  long admit(Branch branch, Wait.Matching match, @Nullable Position cameAt) {
     guard.admitTuples(branch, match, cameAt);
     long replyTo = 0;
     for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
@@ -190,7 +230,7 @@ public final class Conversation {
         replyTo = saying.getEvents();
       }
     }
-    return dated.toBuilder().setReplyTo(replyTo).build();
+    return replyTo;
   }
 
   /** Notes a match on the space, before it is journaled. */
@@ -198,10 +238,15 @@ public final class Conversation {
     if (finding.getReplyTo() > 0) {
       noteReply();
     }
+    if (finding.getPicksCount() + finding.getCount() == 0
+        && !Inputs.listens(match)
+        && match.mayCarryAReply()
+        && interpreter.outputs().hash() != 0) {
+      missed.add(match.subject());
+    }
     state.setMatchedUntil(Math.max(state.getMatchedUntil(), journal.position() + 1));
     for (int want = 0; !hasReadData && want < match.wants().size(); want++) {
-      hasReadData =
-          match.mayCarryAReply(want) && !Patterns.isExact(match.wants().get(want).pattern());
+      hasReadData = match.mayCarryAReply(want) && !match.isForBareCopies(want);
     }
   }
 
@@ -211,6 +256,20 @@ public final class Conversation {
   void receiving(Branch branch, String mailbox, int number) {
     guard.admitMessage(branch, mailbox, number);
     noteReply();
+  }
+
+  /**
+   * To sleep after a look that has found nothing is to poll. The state keeps that through all cuts,
+   * since a retry may find the tuple at its first look.
+   */
+  private void notePolls() {
+    if (!missed.isEmpty()
+        && interpreter.tree().branches().stream()
+            .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping)) {
+      missed.removeAll(state.getPolledChannelsList());
+      state.addAllPolledChannels(missed);
+      missed.clear();
+    }
   }
 
   void messageDelivered() {
@@ -226,6 +285,9 @@ public final class Conversation {
     if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {
       lastInput = journal.position();
     }
+    if (call.getKind() == Intent.Kind.TIMER && !followsATimer()) {
+      state.setFirstTimer(journal.position());
+    }
     guard.oldCalls.answered(call.getCall());
   }
 
@@ -239,6 +301,7 @@ public final class Conversation {
    * @param speaks whether the drain shows the outside all that the run has said so far
    */
   ConversationState drain(boolean speaks) {
+    notePolls();
     if (!interpreter.isReplaying()) {
       guard.goLive();
       state.setEvents(journal.length());
@@ -252,6 +315,7 @@ public final class Conversation {
 
   /** The state as of the last drain, with all doubts that the run has taken on since. */
   ConversationState state() {
+    notePolls();
     if (!interpreter.isReplaying()) {
       guard.goLive();
     }
@@ -279,7 +343,8 @@ public final class Conversation {
     state.addSayings(after.getCounter() == 0 ? saying : saying.setAfter(after));
   }
 
-  private void noteReply() {
+  /** Notes a reply, before it is journaled. */
+  void noteReply() {
     if (state.getRepliesCount() == REMEMBERED) {
       state.removeReplies(0);
     }
@@ -289,8 +354,7 @@ public final class Conversation {
             .setState(guard.saidAndRead()));
   }
 
-  boolean followsATimer() {
-    var last = interpreter.calls().factsOf(interpreter.lastAnswer);
-    return last != null && last.getKind() == Intent.Kind.TIMER;
+  private boolean followsATimer() {
+    return state.hasFirstTimer() && state.getFirstTimer() < journal.position();
   }
 }

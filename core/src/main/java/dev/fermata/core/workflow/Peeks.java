@@ -1,8 +1,10 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.matching.OwnChannels;
@@ -77,14 +79,24 @@ final class Peeks {
   /** Journals what the peek sees, and returns that as the program gets it. */
   Reply answer(Branch branch, Wait.Peeking peek) throws PageWanted {
     var recorded = journal.expected();
-    var tuple = recorded == null ? remembered(peek) : recorded.getPeeked();
-    if (tuple == null) {
-      tuple = read(branch, peek);
-    } else if (recorded != null && recorded.getDigest() == peek.digest() && !fits(peek, tuple)) {
-      throw journal.diverged(
-          recorded, "the tuple that it saw does not fit its record", branch.location());
+    var seen = Event.newBuilder();
+    var remembered = recorded == null ? remembered(peek) : null;
+    if (recorded != null) {
+      if (recorded.getDigest() == peek.digest() && !fits(peek, recorded.getPeeked())) {
+        throw journal.diverged(
+            recorded, "the tuple that it saw does not fit its record", branch.location());
+      }
+      seen.setPeeked(recorded.getPeeked()).setReplyTo(recorded.getReplyTo());
+    } else if (remembered != null) {
+      seen.setPeeked(remembered).setReplyTo(admitAgain(branch, peek));
+    } else {
+      read(branch, peek, seen);
     }
-    journal.record(branch, peek, Event.newBuilder().setPeeked(tuple).build());
+    if (seen.getReplyTo() > 0) {
+      interpreter.conversation().noteReply();
+    }
+    var tuple = seen.getPeeked();
+    journal.record(branch, peek, seen.build());
     // A replay makes the memo too, since a migration can change its key.
     calls.updateMemo(peek.memo(), tuple);
     var _ = calls.memo(peek.memo(), tuple);
@@ -107,19 +119,43 @@ final class Peeks {
     return tuple.isEmpty() || interpreter.malformed().fits(peek.asked().pattern().channel(), tuple);
   }
 
-  /** Returns the oldest committed tuple that matches, or no bytes. */
-  private ByteString read(Branch branch, Wait.Peeking peek) throws PageWanted {
+  /** Reads the oldest committed tuple that matches, if there is one, and dates it. */
+  private void read(Branch branch, Wait.Peeking peek, Event.Builder seen) throws PageWanted {
     if (reading == null) {
       reading = new OwnChannels(interpreter.start().getWorkflow(), false);
       reading.pageCache().readLinearizably(true);
     }
-    var match =
-        new Wait.Matching(
-            List.of(peek.want()), List.of(peek.asked()), Wait.Form.OPTIONAL_TUPLE, false, null);
+    var match = peek.asMatch();
     var fit = new RecordFit(match, interpreter.malformed(), interpreter.program().hash());
     var finding = reading.match(match.wants(), fit);
+    var cameAt = reading.pageCache().cameBy(match.wants(), finding, _ -> true);
     reading = null;
     MalformedTuples.requireNoneLeftOut(branch, match, finding);
-    return finding.getPicksCount() == 0 ? ByteString.EMPTY : finding.getPicks(0).getTuple();
+    if (finding.getPicksCount() > 0) {
+      seen.setPeeked(finding.getPicks(0).getTuple());
+    }
+    if (interpreter.conversation().mayHoldAReply(match, finding)) {
+      seen.setReplyTo(interpreter.conversation().admit(branch, match, cameAt));
+    }
+    if (seen.getReplyTo() > 0) {
+      calls.updateMemo(
+          keyOfTheDate(peek), cameAt == null ? ByteString.EMPTY : cameAt.toByteString());
+    }
+  }
+
+  /** A tuple that was a reply in an earlier run is judged again by when it was put. */
+  private long admitAgain(Branch branch, Wait.Peeking peek) {
+    var date = calls.answerTo(keyOfTheDate(peek));
+    if (date == null) {
+      return 0;
+    }
+    var body = date.getBody();
+    var cameAt = body.isEmpty() ? null : Stored.parse(Position.parser(), body.toByteArray());
+    return interpreter.conversation().admit(branch, peek.asMatch(), cameAt);
+  }
+
+  /** The memo that says when a peeked reply was put. It is empty if that is unknown. */
+  private ByteString keyOfTheDate(Wait.Peeking peek) {
+    return Keys.lasting(Keys.derive(interpreter.start().getSecret(), 0, "peeked at", peek.memo()));
   }
 }

@@ -2,11 +2,13 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ConversationState;
+import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.Doubt;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -119,6 +121,8 @@ final class ReplyGuard {
     if (calls.hasMemos() && calls.isWaived(keyOfAWaiver())) {
       state.setReplyWaivers(state.getReplyWaivers() + 1).clearDoubt().setOrderWaived(true);
     }
+    state.setHoldsRetryWaiver(
+        calls.hasMemos() && calls.isWaived(keyOfARetryWaiver(interpreter.start(), state)));
     state.setEvents(Math.min(state.getEvents(), journal.length()));
   }
 
@@ -225,6 +229,11 @@ final class ReplyGuard {
 
   ByteString keyOfAWaiver() {
     return Keys.lasting(interpreter.start().getSecret(), "reply waiver", state.getReplyWaivers());
+  }
+
+  /** The key of the memo that stands for a {@link Review}'s pause among what the workflow owes. */
+  static ByteString keyOfARetryWaiver(Start start, ConversationStateOrBuilder state) {
+    return Keys.lasting(start.getSecret(), "retry waiver", state.getRetryWaivers());
   }
 
   private boolean isGuarding() {

@@ -200,8 +200,7 @@ public final class Review {
 
   private Ruling.Builder pauseUnlessDecided(Replay replay, boolean saysTheSame) {
     var calls = original.interpreter().calls();
-    var secret = history.getStart().getSecret();
-    var waiver = Keys.lasting(secret, "retry waiver", history.getConversation().getRetryWaivers());
+    var waiver = ReplyGuard.keyOfARetryWaiver(history.getStart(), history.getConversation());
     var acceptance = saysTheSame ? keyOfAnAcceptance() : ByteString.EMPTY;
     long match = firstChange();
     if (saysTheSame && calls.isWaived(acceptance)) {

@@ -102,7 +102,7 @@ final class Timeline {
             && interpreter.tree().branches().stream()
                 .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping);
     boolean hasOnlySlept = lastTimeout <= match && (sleeps || lastTimer > match);
-    return messagesAfter(match).isEmpty() && (hasEnded ? lastTimer > match : hasOnlySlept);
+    return hasEnded ? lastTimer > match : hasOnlySlept && messagesAfter(match).isEmpty();
   }
 
   boolean hasListenedAfter(long match) {
@@ -171,6 +171,7 @@ final class Timeline {
     if (!next.hasFinding() || !(branch.waitingFor instanceof Wait.Matching match)) {
       return;
     }
+    noteLook(match);
     // What a wait has missed is no data. If it comes later, it may be a reply.
     boolean hasMissed =
         Inputs.listens(match) && (match.hasExpired() || next.getFinding().getPicksCount() == 0);
@@ -187,13 +188,17 @@ final class Timeline {
     }
   }
 
-  /** A peek does not record when its tuple was put, so only a poll counts as a wait for a reply. */
   private void notePeek(Branch branch, Event next) {
-    if (!next.getPeeked().isEmpty()
-        && branch.waitingFor instanceof Wait.Peeking peek
-        && !peek.asked().pattern().channel().isStock()
-        && interpreter.conversation().followsATimer()) {
-      lastPostOrTuple = Math.max(lastPostOrTuple, lastSaying);
+    if (branch.waitingFor instanceof Wait.Peeking peek) {
+      noteLook(peek.asMatch());
+      repliesByReading.merge(peek.want().channel(), next.getReplyTo(), Math::max);
+    }
+  }
+
+  /** To look for a tuple is to listen for a reply to all that has been said. */
+  private void noteLook(Wait.Matching match) {
+    if (match.mayCarryAReply()) {
+      lastWaitForAReply = Math.max(lastWaitForAReply, lastSaying);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,27 @@ sealed interface Wait {
           && !asked.get(want).pattern().channel().isStock();
     }
 
+    /**
+     * Whether this want only counts or takes equal tuples without fields, as one does with stock
+     * that is not declared.
+     */
+    boolean isForBareCopies(int want) {
+      // On a shared channel, only such a tuple has an exact pattern.
+      return Patterns.isExact(wants.get(want).pattern())
+          || (form == Form.COUNT
+              && asked.get(want).pattern().channel().type().getRecordComponents().length == 0);
+    }
+
+    /** Whether any want is for committed tuples whose channel is not declared as stock. */
+    boolean mayCarryAReply() {
+      for (int want = 0; want < wants.size(); want++) {
+        if (mayCarryAReply(want)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     /** Its channel, if it is a plain read of one. Otherwise null. */
     @Nullable ChannelId onlyRead() {
       return wants.size() == 1 && !wants.getFirst().takes() ? wants.getFirst().channel() : null;
@@ -89,7 +111,12 @@ sealed interface Wait {
 
   record ReadingClock(ByteString memo) implements Wait {}
 
-  record Peeking(Want want, Match.Want<?> asked, ByteString memo) implements Wait {}
+  record Peeking(Want want, Match.Want<?> asked, ByteString memo) implements Wait {
+    /** The match that reads what this peek sees. */
+    Matching asMatch() {
+      return new Matching(List.of(want), List.of(asked), Form.OPTIONAL_TUPLE, false, null);
+    }
+  }
 
   /**
    * @param members the sibling branches to join

@@ -1,0 +1,199 @@
+package dev.fermata.testkit.review;
+
+import static dev.fermata.testkit.review.Polls.DECIDE;
+import static dev.fermata.testkit.review.Polls.HOUR;
+import static dev.fermata.testkit.review.Polls.LEASE;
+import static dev.fermata.testkit.review.Polls.OK;
+import static dev.fermata.testkit.review.Polls.PRICE;
+import static dev.fermata.testkit.review.Polls.RATE;
+import static dev.fermata.testkit.review.Polls.YES;
+import static dev.fermata.testkit.rewinds.Outcomes.assertChangedSinceAReply;
+import static dev.fermata.testkit.rewinds.Outcomes.assertDoubtsAReply;
+import static dev.fermata.testkit.rewinds.Outcomes.assertWaits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fermata.api.Channel;
+import dev.fermata.testkit.Run;
+import dev.fermata.testkit.Stub;
+import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.review.Polls.Amount;
+import dev.fermata.testkit.review.Polls.Text;
+import dev.fermata.testkit.review.Polls.Unit;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reply binds a workflow however it is found, and nothing else makes a timer early. */
+@ParameterizedClass(name = "with checkpoints and failovers: {0}")
+@ValueSource(booleans = {false, true})
+class PolledRepliesTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final Duration MARGIN = Duration.ofMinutes(10);
+
+  private final boolean rough;
+  private final TestCluster cluster;
+  private final Stub<Amount, Amount> boss;
+  private Run run;
+
+  PolledRepliesTest(boolean rough) {
+    this.rough = rough;
+    cluster = rough ? TestCluster.resumingAtEveryWait(Polls.class) : TestCluster.of(Polls.class);
+    cluster.stub(Polls.MAIL, Text.class).answer(it -> it);
+    boss = cluster.stub(Polls.ASK, Amount.class);
+    cluster.put(PRICE, new Amount(900));
+    cluster.put(RATE, new Amount(1));
+    cluster.put(LEASE, new Amount(1));
+    cluster.put(Polls.OWNER, new Text("ann"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "peek"})
+  void aYesThatThePollHasNotSeenYetBuysAtNoOtherPrice(String how) {
+    start("polls", how);
+    approve();
+    replace(PRICE, 900, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "peek"})
+  void norDoesOneThatItHasSeen(String how) {
+    start("polls", how);
+    approve();
+    skip(HOUR);
+    assertWaits(run);
+    replace(PRICE, 900, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "peek"})
+  void norDoesOneThatIsFoundAfterAReminder(String how) {
+    start("looksOnce", how);
+    approve();
+    skip(HOUR);
+    replace(PRICE, 900, 90_000);
+
+    assertChangedSinceAReply(run);
+    run.accept();
+    assertThat(run.result(Long.class)).isEqualTo(90_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "peek"})
+  void aYesAfterTheChangeNeedsNoOperator(String how) {
+    start("polls", how);
+    replace(PRICE, 900, 950);
+    skip(HOUR.multipliedBy(2));
+    approve();
+
+    assertThat(run.result(Long.class)).isEqualTo(950);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count"})
+  void aLateYesMayBeForTheQuestionBeforeTheRetry(String how) {
+    boss.answer(it -> it);
+    start("asksAndLooksOnce", how);
+    replace(PRICE, 900, 90_000);
+    skip(HOUR);
+    assertThat(boss.requests()).containsExactly(new Amount(900), new Amount(90_000));
+    approve();
+
+    assertDoubtsAReply(run);
+  }
+
+  @Test
+  void aPeekThatARetryRepeatsIsStillAReply() {
+    start("peeksAfterAnotherMatch", "");
+    approve();
+    skip(HOUR);
+    replace(RATE, 1, 2);
+    skip(HOUR);
+    assertWaits(run);
+    replace(PRICE, 900, 90_000);
+
+    assertChangedSinceAReply(run);
+  }
+
+  @Test
+  void undeclaredCountedStockIsNoReply() {
+    start("takesStockAfterACall", "");
+    cluster.put(Polls.STOCK, new Unit());
+    boss.next().answer(new Amount(0));
+    boss.answer(it -> it);
+    skip(MINUTE);
+    replace(PRICE, 900, 950);
+
+    assertThat(run.result(Long.class)).isEqualTo(950);
+  }
+
+  @Test
+  void aPeekAtAnOldTupleMakesNoTimerEarly() {
+    start("revokes", "");
+    skip(HOUR.plus(MARGIN));
+    replace(LEASE, 1, 2);
+    skip(HOUR.multipliedBy(2).minus(MARGIN));
+
+    assertWaits(run);
+    assertThat(run.result(String.class)).isEqualTo("ann");
+  }
+
+  @Test
+  void norDoesAMessageThatNoWaitTakes() {
+    start("watches", "");
+    skip(HOUR.minus(MARGIN));
+    run.send(DECIDE, "stray", YES);
+    replace(LEASE, 1, 2);
+    skip(HOUR.minus(MARGIN));
+
+    assertWaits(run);
+    assertThat(run.result(String.class)).isEqualTo("dead");
+  }
+
+  @Test
+  void aWaiverThatWasNotNeededCoversNoLaterChange() {
+    boss.answer(it -> it);
+    start("asksTwice", "");
+    run.send(DECIDE, "first", YES);
+    skip(MINUTE);
+    replace(PRICE, 900, 950);
+    run.send(DECIDE, "second", YES);
+    assertChangedSinceAReply(run);
+    replace(PRICE, 950, 900);
+    run.waive();
+    skip(MARGIN);
+    assertWaits(run);
+
+    replace(PRICE, 900, 90_000);
+
+    assertChangedSinceAReply(run);
+  }
+
+  private void start(String type, String how) {
+    run = cluster.start(type, new Text(how));
+    skip(MINUTE);
+  }
+
+  private void approve() {
+    cluster.put(OK, YES);
+    cluster.put(Polls.NODS, new Unit());
+  }
+
+  private void replace(Channel<Amount> channel, long old, long with) {
+    cluster.put(channel, new Amount(with));
+    cluster.take(channel, new Amount(old), 1);
+    skip(MINUTE);
+  }
+
+  private void skip(Duration time) {
+    cluster.skip(time);
+    if (rough) {
+      cluster.failOver();
+    }
+  }
+}

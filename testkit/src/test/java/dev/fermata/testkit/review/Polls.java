@@ -1,0 +1,126 @@
+package dev.fermata.testkit.review;
+
+import dev.fermata.api.Channel;
+import dev.fermata.api.Channels;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Mailbox;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+import java.time.Duration;
+
+/** Workflows that look for their replies, and do not wait for them. No channel is stock. */
+final class Polls {
+  record Unit() {}
+
+  record Text(String text) {}
+
+  record Amount(long cents) {}
+
+  static final Duration HOUR = Duration.ofHours(1);
+  static final Text YES = new Text("yes");
+
+  static final Channel<Amount> PRICE = Channels.named("prices", Amount.class).at("chair");
+  static final Channel<Amount> RATE = Channels.named("rates", Amount.class).at("euro");
+  static final Channel<Amount> LEASE = Channels.named("leases", Amount.class).at("desk");
+  static final Channel<Text> OWNER = Channels.named("owners", Text.class).at("desk");
+  static final Channel<Text> OK = Channels.named("approvals", Text.class).at("chair");
+  static final Channel<Unit> NODS = Channels.named("nods", Unit.class).at("chair");
+  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).at("chair");
+  static final Mailbox<Text, Text> DECIDE = Mailbox.of("decide", Text.class, Text.class);
+
+  static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class).keyed();
+  static final Operation<Amount, Amount> ASK = Operation.of("boss", "ask", Amount.class).question();
+
+  private Polls() {}
+
+  @Workflow
+  static long polls(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    flow.call(MAIL, new Text("please"));
+    while (!isApproved(flow, how)) {
+      flow.sleep(HOUR);
+    }
+    flow.sleep(HOUR);
+    return price.cents();
+  }
+
+  @Workflow
+  static long looksOnce(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    flow.call(MAIL, new Text("please"));
+    flow.sleep(HOUR);
+    flow.call(MAIL, new Text("last call"));
+    boolean isApproved = isApproved(flow, how);
+    flow.sleep(HOUR);
+    return isApproved ? price.cents() : 0;
+  }
+
+  @Workflow
+  static long asksAndLooksOnce(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    flow.call(ASK, price);
+    flow.sleep(HOUR);
+    return isApproved(flow, how) ? price.cents() : 0;
+  }
+
+  /** A change of the rate retries the peek, which then gets what it got before. */
+  @Workflow
+  static long peeksAfterAnotherMatch(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.call(MAIL, new Text("please"));
+    flow.sleep(HOUR);
+    var _ = flow.read(RATE);
+    boolean isApproved = flow.peek(OK).isPresent();
+    flow.sleep(HOUR);
+    return isApproved ? price.cents() : 0;
+  }
+
+  @Workflow
+  static long takesStockAfterACall(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.call(ASK, price);
+    boolean isInStock = flow.count(STOCK) > 0 && flow.tryTake(STOCK.exactly(new Unit()), 1);
+    flow.sleep(HOUR);
+    return isInStock ? price.cents() : 0;
+  }
+
+  @Workflow
+  static String revokes(Flow flow, Text unused) {
+    var _ = flow.read(LEASE);
+    flow.call(MAIL, new Text("warning"));
+    flow.sleep(HOUR);
+    var owner = flow.peek(OWNER).orElseThrow();
+    flow.sleep(HOUR);
+    return owner.text();
+  }
+
+  @Workflow
+  static String watches(Flow flow, Text unused) {
+    if (flow.tryRead(LEASE).isEmpty()) {
+      return flow.receive(DECIDE).body().text();
+    }
+    flow.sleep(HOUR);
+    return "dead";
+  }
+
+  @Workflow
+  static long asksTwice(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.call(ASK, price);
+    var _ = flow.receive(DECIDE);
+    flow.call(ASK, price);
+    var _ = flow.receive(DECIDE);
+    flow.sleep(HOUR);
+    return price.cents();
+  }
+
+  private static boolean isApproved(Flow flow, Text how) {
+    return switch (how.text()) {
+      case "unit" -> flow.tryTake(NODS.exactly(new Unit()), 1);
+      case "units" -> flow.count(NODS) > 0;
+      case "count" -> flow.count(OK) > 0;
+      case "peek" -> flow.peek(OK).isPresent();
+      default -> flow.tryTake(OK).isPresent();
+    };
+  }
+}
