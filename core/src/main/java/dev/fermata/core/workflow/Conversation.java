@@ -310,6 +310,7 @@ public final class Conversation {
         guard.noteShown();
       }
     }
+    guard.oldCalls.store();
     return state.build();
   }
 
@@ -319,6 +320,7 @@ public final class Conversation {
     if (!interpreter.isReplaying()) {
       guard.goLive();
     }
+    guard.oldCalls.store();
     return state.build();
   }
 

@@ -23,6 +23,7 @@ final class OldCalls {
   private final ConversationState.Builder state;
   private final Set<Long> calls;
   private final Set<Long> deeds;
+  private boolean hasChanged;
 
   OldCalls(Interpreter interpreter, ConversationState.Builder state) {
     this.interpreter = interpreter;
@@ -57,7 +58,7 @@ final class OldCalls {
         calls.add(Keys.number(call.getCall()));
       }
     }
-    store();
+    hasChanged = true;
   }
 
   /** Whether an earlier run had sent this deed, and had not given it up. */
@@ -71,7 +72,7 @@ final class OldCalls {
     }
     boolean wasOld = calls.remove(Keys.number(call));
     if (deeds.remove(Keys.number(call)) || wasOld) {
-      store();
+      hasChanged = true;
     }
   }
 
@@ -135,7 +136,11 @@ final class OldCalls {
     return interpreter.ledger().firstFiringOf(timer);
   }
 
-  private void store() {
-    state.clearOldCalls().addAllOldCalls(calls).clearOldDeeds().addAllOldDeeds(deeds);
+  /** Writes them into the state. That copies them all, so it is not done for each answer. */
+  void store() {
+    if (hasChanged) {
+      state.clearOldCalls().addAllOldCalls(calls).clearOldDeeds().addAllOldDeeds(deeds);
+      hasChanged = false;
+    }
   }
 }
