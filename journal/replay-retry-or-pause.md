@@ -100,7 +100,7 @@ A model that had not written the code read it, and named seven wrong answers. `P
 | A polled yes without fields bought at a new price | The retry found it at its first look, which follows no timer | The state remembers, through all cuts, each channel on which a run has found nothing and then slept. Any earlier timer counts too, and not only the last answer. |
 | Counted votes bought at a new price | A count picks no tuple, so it was never a reply | It is a reply of unknown date. |
 | A peek after a reminder was no reply, and a peek at an old tuple made a timer early | A peek was a reply exactly if it followed a timer | A peek is dated like a match, and passes the guard. A second memo keeps the date for a retry, which does not read again. |
-| A message that no wait took made a timer early | Any message put off the restart of timers, even at the end | At the end only replies count. |
+| A message that no wait took made a timer early | Any message put off the restart of timers, even at the end | At the end a message counts only if the run has listened since the match. A retry of such a run would pause at it, so its timeout stands and may be early. |
 | A late yes to the first question bought at the second price | A run that had only looked had "asked nobody" | A look after a saying counts as listening. |
 | A waiver that was not needed covered a later change | Only a retry spent it | A resumed run that holds one is checked at once, and a check that passes spends it. |
 

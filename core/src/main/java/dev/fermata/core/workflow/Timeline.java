@@ -97,6 +97,9 @@ final class Timeline {
    * decided at the end, or at once if the workflow has only slept.
    */
   boolean restartsTimersAfter(long match, boolean hasEnded) {
+    if (hasListenedAfter(match) && !messagesAfter(match).isEmpty()) {
+      return false; // The wait would be paused at that message, which has come too late for it.
+    }
     boolean sleeps =
         !anyAwaitsAReply()
             && interpreter.tree().branches().stream()
