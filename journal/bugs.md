@@ -259,4 +259,6 @@ No result was wrong in these. The nodes had 6 cores.
 | Ordinary key files were refused | [Its page](bugs/ordinary-key-files.md) |
 | A distant worker never sent its calls | [Late requests](late-requests.md#a-sender-that-is-too-far-away) |
 
+Open: [2000](bugs/2000-finished-rewind-keeps-its-yes.md), a rewind that an earlier release had finished keeps its old yes.
+
 803 and 1492 are now stated limits, since no runtime can prevent them.

@@ -1211,6 +1211,65 @@ The expectation changed:
 | `RuleTest.onlyAQuestionIsAskedAnew…` | A once GET marked as a deed | That deed is keyed | Such a once call is now refused. No assertion changed |
 | Planted bugs | `old-inputs-in-any-order` broke `InputOrder` | Deleted with that class. Seven were refitted, and seven are new. Of the refitted ones, `reply-goes-to-any-wait`, `question-may-move` and `reply-to-a-dropped-call` were run again and caught | |
 
+### After the second reading of the changes to disks and archives
+
+| Test | What it demanded | What it demands now, and why that is as strict |
+| --- | --- | --- |
+| `OldDisksTest.anOperatorEndsThatWaitAndCanDrainTheClusterDownToOneNode` | A cluster that was drained to one node reboots unattended. | The same, once the other nodes are out of its seeds, as 804cb734 required. With them it must wait, which the new `soDoesADiskThatWasCopiedBeforeTheSecondNodeJoined` demands. That succeeds `LoneVoterTest.anOldDiskLeadsNothingUntilItsSeedsHaveAnswered`; no second node joins in it, since none can any longer. |
+| `RebootTest` | Three cases for a group of two voters had been deleted. | They are back with their limits. The voter is removed by a move, since absent voters are no longer dropped. One also demands that the blank node is a learner. |
+| `ArchiveUpkeepTest` | Bounded logs under a backup only. | `soTheyDoUnderAStandby` demands the same bound of a standby whose running workflows write to the log, and that the log was really cut. |
+| `StandbyGateIT`, `GrantRacesTest` | | They only gain cases: a 400 and a 403 that wait, and stamps and floors after a promotion and a restore. |
+
+### After the simulation of the merged rule
+
+| Test | It demanded | It demands now | Verdict |
+| --- | --- | --- | --- |
+| `conflicts/InvoicesTest`, 5 cases | The invoices changed while the last deed was held, and its answer was then posted | The deeds are answered in the response, and a new last question is held instead | No assertion changed. A posted answer to a deed is now a reply, and paused the workflow before the retry that each case is about |
+| `SandboxedPeekTest` | | It is now `SandboxedWorkflowsTest`, with one more case | No assertion changed |
+| `ExecutionHarness` | A review's clock stood still | It advances by 1 ms with each read | Stricter |
+| The planted bug `replay-reads-the-clock-anew` | | Refitted to the same mistake | It fits. It was not run again |
+- Seed 1674 (an unspent waiver allowed a retry past a later reply) needs the commit 'count polled, counted and peeked tuples as replies'.
+
+### After the second reading of the rule
+
+| Test | It demanded | It demands | Why that is as strict |
+| --- | --- | --- | --- |
+| `MigrationTest.aDeedThatARewindCutOffMustBeMadeInTheSameWords` | A cut to 0 events after posted answers, then a commit or a conflict | The same, with answers in the response, and that both deeds were sent before the cut | A posted answer is now a reply, which forbids that retry. No assertion is gone. |
+| `MigrationTest.theTimeThatWasReadBeforeAPauseSurvivesARewind` | A commit with one request | A pause, and that commit with one request after `accept` | The taken budget changes after a posted approval. Only a replay that makes the same request, with the same time in it, can be accepted. |
+
+### `TimedOutWaitsTest`
+
+The class asks whether a late tuple can reach the wrong wait, and whether a deed can follow a false timeout. No channel was declared as stock. Four programs can now mail a question after their match, so that their cases still test a real reply.
+
+| Test (new name, if any) | It demanded | It demands | Why that is right |
+| --- | --- | --- | --- |
+| `aRestartedWaitIgnoresTheReplyToADeedThatItOwes` (`aReplyThatFollowsAChangeStaysWithTheSecondQuestion`), `aRewoundLoopStillCommitsTheRemindersThatItSent`, `aLoopThatIsRewoundAfterItsReplySendsNoFurtherReminder`, `aTakeThatItsHomeHasNotHeardOfIsLateToo` | A commit with the new price | A pause that names both prices, and after `accept` the same result and the same mails | The price reaches the result after a reply. The reply stays with its wait. |
+| `aRewindToAnEarlierMatchLeavesATupleWithTheWaitThatTookIt` | "new none yes" | The program mails a question. It pauses, and after `accept` returns the same. | As above. |
+| `noNewDeedFollowsATimeoutThatPassedOverALateTuple` | A pause before the complaint is mailed | The program mails a question. It pauses, and after `accept` commits the yes. No complaint is ever mailed. | The replay keeps the real clock, so the false timeout no longer arises. |
+| `aTupleThatNoLaterWaitTakesAnyMoreNeedsAWaiver` (now with a question), `anEarlierWaitThatHasLostItsTimeoutGetsTheLateTupleOnlyByAWaiver` | A pause at the reply, and a result after `waive` | A pause at the changed match, which neither `resume` nor `accept` ends, and the same result after `waive` | The pause comes before the retry instead of after it. |
+| `aLateTupleThatMayGoToTheEarlierWaitPausesTheWorkflow`, the rows that send mail | A pause at the reply | A pause at the changed match, with no offer of `accept`, the tuple left, and two mails | As above. |
+| `aLateTupleGoesToTheWaitThatFollowsTheSameCall`, `MOVED` with mail (now rows of the test above) | "none yes" | That pause | The changed price moves the branch that asks, and a replay does not guess which branch is the same. This is safe, but an operator is now needed. |
+| `aChangedWaitIgnoresTheReplyToADeedThatItOwes` with `MOVED` (`aChangedWaitDoubtsTheReplyToADeedThatItOwes`), `aWaitIsKnownThoughARewindAddsOrRemovesOthersBeforeIt` (`aReplyIsInDoubtAfterARetryThatAddsOrRemovesWaits`) | The reply goes to the second wait | A pause before any wait gets it, the tuple left, and two mails | The reply came after a retry that had not yet asked the second question again. |
+| `aReplyStaysBehindAsManyEqualDeedsAsWereSentBeforeIt` (`aReplyPassesEqualDeedsOnlyByAWaiver`) | "none yes none" | A pause after two mails. After `waive`, "yes none none" and three mails. | The new price adds a mail after a reply. A waiver gives a tuple to the first wait, as documented. |
+| `aLoopThatPollsIsNotPausedByAnotherBranchsRewind` (`aReplyInOneBranchPausesTheRewindOfAnother`) | A commit | A pause with no mail. After `waive`, one mail with the new price. | A reply in any branch counts, and the change alters a deed. |
+| `whatAWaiverHasDecidedOutlastsTheNextRewind` (`aWaiverDoesNotCoverTheNextChange`) | One pause for two changes | A pause for each change, and then the same result | A waiver is for the change that its pause has shown. The second pause is at the price in one mode of the class and at the first reply in the other, so the test allows either. Both leave the two tuples in place. |
+| `whatACancelledBranchTookIsSpare`, `aSpareCopyRewindsNoEarlierMatchThatIsStillTrue`, `copiesTakenBeforeTheTimeoutHideNoSpareOne` | A commit with the spare tuple | A pause, and the same result after `waive` | The false timeout is still found. The tuple came after a call, so it is a reply. |
+| `theEarlierWaitGetsTheSpareTupleAndNotTheOneThatWasTaken` (`aSpareTupleAfterAReplyReachesTheEarlierWaitOnlyByAWaiver`) | "spare yes" | A pause. After `waive`, "yes spare" and no third mail. | Nothing shows that the spare tuple answers the first question. |
+| `aWorkflowGoesOnOnceTheLateTupleIsTakenAway` | "none none" after the tuple is removed and the pause waived | The same, in the variant that sends mail | Only that variant still pauses. |
+| The five rows with `NOTHING` (`aTupleThatNobodyAskedForGoesToTheFirstWaitOfTheRetry`), `aRestartedWaitGetsAnyOtherTupleAsASpareOne` (`aSilentRetryGetsItsTuplesInTheOrderInWhichTheyCame`), `aChoiceGetsItsSpareAlternativeAndNotTheOneThatCameLate` (`aSilentChoiceIsRetriedAndGetsTheTupleThatCameFirst`) | A pause, or the tuple stays with the later wait | The first wait of the retry gets the first tuple | The workflow had said nothing when the tuple came, so it answers no question. The result is that of a slow run. `aChoiceThatHasAskedDoesNotGetTheReplyOfALaterWait` is new, and demands a pause once the choice has asked. |
+| `aSilentRetryGivesATupleToTheFirstWait`, `aSilentRetryTakesTheLateTupleAndSendsNoDeed` | New | The silent variants of the second and third rows commit, and mail nothing | As above. |
+
+### After the first full run
+
+Nobody but their authors has checked the tests of this section and of the four before it.
+
+| Test | It demanded | It demands now, and why |
+| --- | --- | --- |
+| `PauseTest`, two cases | A commit with a budget that was replaced after posted answers | A pause as `conflict`, and the same commit after a waiver. Those answers are replies. |
+| `WorkflowsIT.aKeyedCallIsSentAgainAsItWasAfterALoss` | An equal request | The header `Fermata-Repeat`, and an equal request apart from it. |
+| `ReclaimTest`, five cases | The call as it was first recorded | The same, apart from the note that says why it is repeated. |
+| `LedgerTest` | All ceilings come to 80% of the heap | The same ceilings do, and the new one for open cuts adds at most 4%. Those bytes were outside the ledger before, in the remaining fifth. |
+
 ### A second reading: Standbys, proofs of disks, calls, records and stamps
 
 A model that wrote none of these changes read them against 804cb734, and ran nothing. "Forced" means that the old test demanded something that a design decision has removed or reversed.

@@ -120,3 +120,15 @@ Binding a waiver to the changed values, like an acceptance, was considered too. 
 - Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
 - The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored.
   The estimate of 1,100 new lines had left out the guard, the dating of tuples and the order of old answers.
+
+## A retry of a wide fork took minutes
+
+The first full run of the tests found `RewoundLimitsTest` still busy after seven minutes, where it had taken 8 s. It retries a fork of 100 branches with 190 sleeps each. Samples of the stack showed three causes, one behind the other:
+
+| Cause | Cure | The class then took |
+| --- | --- | --- |
+| For each waiting answer, `OldCalls` searched all answers, and for each of those all branches. | Find the first awaited firing once for each step. | Over four minutes |
+| A timer's first firing was found by reading the whole call table. | An index from a timer to its restarts. | Over 40 s, when it was stopped |
+| Each answer copied the list of all old calls into the stored state. | Copy it once for each append. | 33 s |
+
+That is still four times what it was. Each step of such a retry looks at every branch, and each append carries the list of old calls.
