@@ -94,3 +94,8 @@ On real nodes it takes a process that is frozen before the read, beside a succes
 
 At first only a blank node said whether it had a store. With three rival foundings on a lossy network, a node that had just got its view then seemed to have none, and a founding was refused (3 of 8 seeds of
 `FoundingTest.soTheyDoWithATokenStore`). Every answer says it now.
+
+## A stricter operator in the simulation
+
+In seeds without a token store, the simulation's operator trusts disks once any two machines have ever lost their proof, however far apart. A second reader found that too lenient.
+[strict-operator.patch](experiments/replication/strict-operator.patch) tightens it. It has passed 200 seeds, and is to be applied once it has passed several thousand.
