@@ -1268,6 +1268,7 @@ Nobody but their authors has checked the tests of this section and of the four b
 | `PauseTest`, two cases | A commit with a budget that was replaced after posted answers | A pause as `conflict`, and the same commit after a waiver. Those answers are replies. |
 | `WorkflowsIT.aKeyedCallIsSentAgainAsItWasAfterALoss` | An equal request | The header `Fermata-Repeat`, and an equal request apart from it. |
 | `ReclaimTest`, five cases | The call as it was first recorded | The same, apart from the note that says why it is repeated. |
+| `ProbesTest.oneDoctorStaysOnCall` | | No assertion changed. The roster is declared as stock, since counted tuples after a call are now a reply whatever their age. The needless pause of an undeclared channel is among the known issues. |
 | `LedgerTest` | All ceilings come to 80% of the heap | The same ceilings do, and the new one for open cuts adds at most 4%. Those bytes were outside the ledger before, in the remaining fifth. |
 
 ### A second reading: Standbys, proofs of disks, calls, records and stamps
