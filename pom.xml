@@ -20,6 +20,14 @@
   <modules>
     <module>api</module>
     <module>continuations</module>
+    <module>base</module>
+    <module>interpreter</module>
+    <module>rpc</module>
+    <module>control</module>
+    <module>space</module>
+    <module>backup</module>
+    <module>home</module>
+    <module>worker</module>
     <module>core</module>
     <module>triggers</module>
     <module>lane</module>
@@ -453,7 +461,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.fermata -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -Xep:MissingSummary:OFF -Xep:AnnotateFormatMethod:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF</arg>
+                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.fermata -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:UnannotatedSubPackages=dev.fermata.core.schema -Xep:MissingSummary:OFF -Xep:AnnotateFormatMethod:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF</arg>
                   </compilerArgs>
                   <annotationProcessorPaths>
                     <path>

@@ -207,6 +207,46 @@
         </dependency>
         <dependency>
           <groupId>dev.fermata</groupId>
+          <artifactId>fermata-base</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-interpreter</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-rpc</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-control</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-space</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-backup</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-home</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
+          <artifactId>fermata-worker</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+        <dependency>
+          <groupId>dev.fermata</groupId>
           <artifactId>fermata-core</artifactId>
           <version>${project.version}</version>
         </dependency>

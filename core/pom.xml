@@ -10,48 +10,18 @@
 
   <artifactId>fermata-core</artifactId>
   <name>Fermata core</name>
-  <description>The protocols, as single-threaded state machines.</description>
+  <description>Puts the protocols together as shards, a cluster and a front end for clients.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-api</artifactId>
+      <artifactId>fermata-worker</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-continuations</artifactId>
+      <artifactId>fermata-control</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.cronutils</groupId>
-      <artifactId>cron-utils</artifactId>
-      <version>9.2.1</version>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fermata</groupId>
-      <artifactId>fermata-core</artifactId>
+      <artifactId>fermata-base</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

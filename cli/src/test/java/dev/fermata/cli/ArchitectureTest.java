@@ -3,11 +3,13 @@ package dev.fermata.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -68,6 +70,45 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("dev.fermata..").and(not(resideInAnyPackage(permitted))))
         .check(FERMATA);
+  }
+
+  /** Maven keeps a module from using one above it. This keeps each package in its module. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "base, schema port tuple service, ''",
+    "interpreter, workflow, port schema service tuple",
+    "rpc, rpc admission view, port schema service tuple",
+    "control, control, admission port rpc schema service tuple view",
+    "space, space snapshot feed, admission port rpc schema service tuple view",
+    "backup, backup archive, admission port rpc schema service tuple view",
+    "home, home commit, admission port rpc schema service tuple view workflow",
+    "worker, worker sandbox program, admission archive backup commit feed home port rpc schema service snapshot space tuple view workflow",
+    "core, shard cluster frontend inspect migration, admission archive backup commit control feed home port program rpc sandbox schema service snapshot space tuple view worker workflow",
+  })
+  void eachModuleOfTheProtocolsHasItsOwnPackages(String module, String own, String usable) {
+    classes()
+        .that(
+            DescribedPredicate.<JavaClass>describe(
+                "are in " + module,
+                type ->
+                    type.getSource()
+                        .orElseThrow()
+                        .getUri()
+                        .toString()
+                        .matches(".*/(fermata-%1$s-\\d[^/]*|%1$s/target)/.*".formatted(module))))
+        .should()
+        .resideInAnyPackage(protocolPackages(own))
+        .andShould()
+        .onlyDependOnClassesThat(
+            not(resideInAPackage("dev.fermata.core.."))
+                .or(resideInAnyPackage(protocolPackages(own + " " + usable))))
+        .check(FERMATA);
+  }
+
+  private static String[] protocolPackages(String names) {
+    return Stream.of(names.split(" "))
+        .map(it -> "dev.fermata.core." + it + "..")
+        .toArray(String[]::new);
   }
 
   /** So a new route cannot forget its namespace. A reply's token names its own. */

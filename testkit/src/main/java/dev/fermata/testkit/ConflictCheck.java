@@ -9,7 +9,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.TracedReplay;
+import dev.fermata.core.workflow.trial.TracedReplay;
 import dev.fermata.testkit.Rehearsal.Harm;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package dev.fermata.triggers;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.WorkflowTimings;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.AgreedClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.backup.Backups;
-import dev.fermata.core.control.AgreedClock;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.AgreedClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.fermata.triggers;
 
 import dev.fermata.core.frontend.ClientService;
-import dev.fermata.core.home.leader.TriggerRuns;
+import dev.fermata.core.home.task.TriggerRuns;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Query;

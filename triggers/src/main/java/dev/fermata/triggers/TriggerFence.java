@@ -1,7 +1,6 @@
 package dev.fermata.triggers;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -10,6 +9,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.view.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

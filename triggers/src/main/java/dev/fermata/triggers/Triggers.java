@@ -2,8 +2,6 @@ package dev.fermata.triggers;
 
 import static dev.fermata.triggers.TriggerListing.describe;
 
-import dev.fermata.core.control.AgreedClock;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
@@ -15,6 +13,8 @@ import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.AgreedClock;
+import dev.fermata.core.view.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.fermata.cli.backup;
 
 import dev.fermata.core.backup.RestoreProgress;
-import dev.fermata.core.home.leader.Home;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.ImageConverter;
 import dev.fermata.core.home.state.WorkflowTable;

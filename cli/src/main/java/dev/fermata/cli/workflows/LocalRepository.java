@@ -31,6 +31,14 @@ record LocalRepository(Path root) {
           "fermata-lane",
           "fermata-triggers",
           "fermata-core",
+          "fermata-worker",
+          "fermata-home",
+          "fermata-backup",
+          "fermata-space",
+          "fermata-control",
+          "fermata-rpc",
+          "fermata-interpreter",
+          "fermata-base",
           "fermata-continuations");
 
   private static final String PARENT = "fermata";

@@ -1,10 +1,10 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.CurrentView;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.view.CurrentView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

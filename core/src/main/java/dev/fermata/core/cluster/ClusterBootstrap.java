@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.fermata.core.control.AutoSplitter;
 import dev.fermata.core.control.InitialView;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
@@ -16,6 +15,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,8 +1,6 @@
 package dev.fermata.core.cluster;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.LocalDeploys;
@@ -20,6 +18,8 @@ import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.ControlRequests;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.List;
 import java.util.Map;
 

@@ -1,8 +1,5 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
@@ -16,6 +13,9 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.ControlRequests;
+import dev.fermata.core.view.Formats;
+import dev.fermata.core.view.Views;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,7 +1,6 @@
 package dev.fermata.core.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Router;
@@ -9,6 +8,7 @@ import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.NewcomerRecord;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -2,7 +2,6 @@ package dev.fermata.core.cluster;
 
 import static java.util.Comparator.comparingLong;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.Packet;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.Probe;
 import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

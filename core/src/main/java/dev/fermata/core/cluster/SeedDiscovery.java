@@ -1,7 +1,7 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.schema.Gossip;
+import dev.fermata.core.view.Views;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

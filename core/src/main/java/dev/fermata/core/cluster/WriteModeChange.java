@@ -1,7 +1,5 @@
 package dev.fermata.core.cluster;
 
-import dev.fermata.core.control.ControlRequests;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Census;
@@ -10,6 +8,8 @@ import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.WriteMode;
+import dev.fermata.core.view.ControlRequests;
+import dev.fermata.core.view.Stamps;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;

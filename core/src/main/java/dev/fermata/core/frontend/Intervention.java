@@ -1,12 +1,12 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.view.Stamps;
 import java.util.List;
 
 /** Builds what an operator asks of one workflow, for {@link ClientService#intervene}. */

@@ -1,12 +1,12 @@
 package dev.fermata.core.frontend;
 
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.view.Stamps;
 import java.util.function.Consumer;
 
 /** Turns a home's response about a workflow into its status, or into the client's refusal. */

@@ -1,9 +1,8 @@
 package dev.fermata.core.migration;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Stamps;
-import dev.fermata.core.home.state.Answers;
-import dev.fermata.core.home.state.Phase;
+import dev.fermata.core.home.tables.Answers;
+import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.rpc.Outcome;
@@ -18,6 +17,7 @@ import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;

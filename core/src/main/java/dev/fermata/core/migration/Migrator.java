@@ -1,8 +1,6 @@
 package dev.fermata.core.migration;
 
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.control.Stamps;
-import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.program.ProgramLoader;
@@ -12,6 +10,8 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
 import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.view.Stamps;
+import dev.fermata.core.view.ViewRefresher;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.Census;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.CopyStep;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
+import dev.fermata.core.view.Views;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

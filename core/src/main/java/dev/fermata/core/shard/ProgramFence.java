@@ -1,7 +1,6 @@
 package dev.fermata.core.shard;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.ViewRefresher;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.program.JarCollector;
@@ -14,6 +13,7 @@ import dev.fermata.core.schema.ProgramCommand;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Surveyed;
+import dev.fermata.core.view.ViewRefresher;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;

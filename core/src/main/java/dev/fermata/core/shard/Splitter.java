@@ -2,7 +2,6 @@ package dev.fermata.core.shard;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
-import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.PendingRequest;
@@ -14,6 +13,7 @@ import dev.fermata.core.schema.Ownership;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SplitCommand;
+import dev.fermata.core.view.ControlRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.home.leader.HomeLog;
+import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.JarStoreLeader;

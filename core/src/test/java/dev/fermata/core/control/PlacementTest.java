@@ -11,6 +11,7 @@ import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;

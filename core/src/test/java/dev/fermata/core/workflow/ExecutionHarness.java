@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The least that an execution needs around it: a home, a space, and services that echo. */
-final class ExecutionHarness {
+public final class ExecutionHarness {
   record Nothing() {}
 
   private static final int MAX_APPEND_BYTES = 12 << 20;
@@ -62,7 +62,7 @@ final class ExecutionHarness {
   private @Nullable ConversationState conversation;
   private long length;
 
-  ExecutionHarness(Program program, String type, FakeSpace space) {
+  public ExecutionHarness(Program program, String type, FakeSpace space) {
     this(program, type, new Nothing(), space);
   }
 
@@ -70,7 +70,7 @@ final class ExecutionHarness {
     this(program, History.newBuilder().setStart(start(type, input)).build(), space);
   }
 
-  ExecutionHarness(Program program, History history, FakeSpace space) {
+  public ExecutionHarness(Program program, History history, FakeSpace space) {
     this.program = program;
     this.space = space;
     start = history.getStart();
@@ -82,7 +82,7 @@ final class ExecutionHarness {
     execution = Execution.resume(program, history);
   }
 
-  static Program load(Class<?>... classes) {
+  public static Program load(Class<?>... classes) {
     try {
       return Program.load(Program.pack(List.of(classes)));
     } catch (Program.Refused refused) {
@@ -141,7 +141,7 @@ final class ExecutionHarness {
     }
   }
 
-  String result() {
+  public String result() {
     var ending = finish();
     return ending.getCommitted()
         ? ending.getResult().toStringUtf8()
@@ -220,7 +220,7 @@ final class ExecutionHarness {
   }
 
   /** The journal up to an event, from the last checkpoint that is not after {@code latest}. */
-  History history(long latest, long until) {
+  public History history(long latest, long until) {
     var history = History.newBuilder().setStart(start).setUntil(until);
     checkpoints.stream().filter(each -> each.getAt() <= latest).forEach(history::setCheckpoint);
     segments.stream()
@@ -233,7 +233,7 @@ final class ExecutionHarness {
     return history.addAllAnswers(answers.values()).addAllOpenCalls(open.keySet()).build();
   }
 
-  long length() {
+  public long length() {
     return length;
   }
 

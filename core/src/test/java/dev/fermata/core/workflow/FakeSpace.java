@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Committed tuples of the form {@code {"n": 3}}, by the name of their channel. */
-final class FakeSpace {
+public final class FakeSpace {
   private static final int PAGE_ROWS = 1_000;
 
   private final Map<String, Map<ByteString, Long>> channels = new HashMap<>();

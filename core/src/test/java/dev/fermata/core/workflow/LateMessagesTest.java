@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationQuestion;
+import dev.fermata.core.workflow.trial.ConversionCheck;
 import org.junit.jupiter.api.Test;
 
 class LateMessagesTest {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.workflow.trial.TracedReplay;
 import org.junit.jupiter.api.Test;
 
 class PeeksTest {

@@ -6,8 +6,8 @@ import dev.fermata.api.Operation;
 import java.time.Duration;
 
 /** What the tests' programs have in common with {@link ExecutionHarness} and {@link FakeSpace}. */
-final class SharedTypes {
-  record None() {}
+public final class SharedTypes {
+  public record None() {}
 
   record Item(int n) {}
 

@@ -9,6 +9,7 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Events;
 import dev.fermata.core.workflow.SharedTypes.Item;
 import dev.fermata.core.workflow.binding.Encoder;
+import dev.fermata.core.workflow.trial.TracedReplay;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -9,7 +9,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
@@ -20,6 +19,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.view.Stamps;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -7,10 +7,10 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
-import dev.fermata.core.control.Grants.Grant;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Grants.Grant;
 import java.util.List;
 
 /** The routes that describe a namespace, and open its channels to others. */

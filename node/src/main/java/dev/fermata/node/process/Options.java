@@ -2,13 +2,13 @@ package dev.fermata.node.process;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.control.Formats;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.view.Formats;
 import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.SandboxPool;
 import dev.fermata.node.security.TextFiles;

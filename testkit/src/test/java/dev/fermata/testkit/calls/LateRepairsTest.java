@@ -4,12 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.view.Stamps;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.stream.IntStream;

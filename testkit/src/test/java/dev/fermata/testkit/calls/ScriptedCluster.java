@@ -6,7 +6,7 @@ import com.google.protobuf.Parser;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Log;

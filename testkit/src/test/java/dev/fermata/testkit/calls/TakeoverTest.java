@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.calls.payroll.Payroll;

@@ -3,8 +3,8 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Extracted;
-import dev.fermata.core.workflow.ConversionCheck;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.trial.ConversionCheck;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -2,7 +2,6 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.CounterReplica;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.ControlResponse;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.view.CounterReplica;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

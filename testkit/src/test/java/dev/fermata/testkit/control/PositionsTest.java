@@ -2,13 +2,13 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.CounterQuorum;
-import dev.fermata.core.control.Positions;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.CounterQuorum;
+import dev.fermata.core.view.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.home.leader.HomePolicy;
 import dev.fermata.core.home.state.WorkflowListing;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.inspect.Activity;
 import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.inspect.Page;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
@@ -14,6 +13,7 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.SoloCluster;
 import java.util.ArrayList;

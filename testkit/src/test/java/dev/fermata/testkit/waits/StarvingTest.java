@@ -3,7 +3,7 @@ package dev.fermata.testkit.waits;
 import static dev.fermata.testkit.waits.Prices.PRICES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.home.state.Starvation;
+import dev.fermata.core.home.tables.Starvation;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.waits.Prices.Price;
 import dev.fermata.testkit.waits.Prices.Rounds;

@@ -1,10 +1,10 @@
 package dev.fermata.verification.simulation;
 
-import dev.fermata.core.control.Views;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.view.Views;
 import dev.fermata.verification.simulation.load.Services;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;

@@ -3,7 +3,7 @@ package dev.fermata.verification.simulation;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.Budgets;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.verification.simulation.load.SteadyTrade;

@@ -1,11 +1,11 @@
 package dev.fermata.verification.simulation;
 
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.verification.checker.Checker;
 import dev.fermata.verification.checker.Limits;
 import dev.fermata.verification.history.History;

@@ -3,7 +3,7 @@ package dev.fermata.verification.fuzz;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Query;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.cluster.ClusterOverview;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;

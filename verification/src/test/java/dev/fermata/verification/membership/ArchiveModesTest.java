@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.ControlRequests;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -18,6 +17,7 @@ import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.view.ControlRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.control.AutoSplitter;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.view.Stamps;
 import java.util.ArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;

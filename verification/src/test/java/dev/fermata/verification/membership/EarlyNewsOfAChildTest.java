@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Views;
+import dev.fermata.core.view.Views;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

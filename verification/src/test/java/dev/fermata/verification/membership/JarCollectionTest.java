@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.program.ProgramCache;

@@ -2,9 +2,9 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.view.Stamps;
 import org.junit.jupiter.api.Test;
 
 /** An operator gives up making the cluster read-only, and ends that mode. Then the try arrives. */

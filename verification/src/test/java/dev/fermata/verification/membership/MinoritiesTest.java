@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
@@ -13,6 +12,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.Views;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.ClusterOverview;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.view.Views;
 import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;
 import java.util.HashSet;

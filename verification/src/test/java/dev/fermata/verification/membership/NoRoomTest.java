@@ -2,10 +2,10 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.view.Views;
 import dev.fermata.replication.host.Settings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

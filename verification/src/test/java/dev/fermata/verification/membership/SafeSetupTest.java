@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.Founding;
 import dev.fermata.core.cluster.SetupWarnings;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.view.Views;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Grants.Grant;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
@@ -13,6 +11,8 @@ import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Grants.Grant;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.port.Timings;
@@ -22,6 +21,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.Views;
 import dev.fermata.memory.MemoryNode;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.verification.known.KnownBug;

@@ -2,7 +2,6 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
@@ -10,6 +9,7 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
+import dev.fermata.core.view.Views;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.memory.MemoryNode;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;

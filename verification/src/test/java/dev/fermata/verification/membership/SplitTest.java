@@ -3,11 +3,11 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.view.Views;
 import dev.fermata.memory.MemoryNode;
 import java.util.Comparator;
 import java.util.LinkedHashSet;

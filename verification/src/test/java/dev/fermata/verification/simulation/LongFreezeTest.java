@@ -2,7 +2,7 @@ package dev.fermata.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.memory.MemoryLoop;
 import dev.fermata.verification.simulation.load.SteadyTrade;

@@ -2,9 +2,10 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.ImageConverter;
-import dev.fermata.core.home.state.SuspendedIndex;
-import dev.fermata.core.home.state.SuspendedIndex.Due;
+import dev.fermata.core.home.tables.SuspendedIndex;
+import dev.fermata.core.home.tables.SuspendedIndex.Due;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Forget;

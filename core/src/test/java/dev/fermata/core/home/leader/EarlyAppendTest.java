@@ -2,7 +2,7 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fermata.core.home.state.Revisions;
+import dev.fermata.core.home.tables.Revisions;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Start;

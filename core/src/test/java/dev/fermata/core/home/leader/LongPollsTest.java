@@ -2,6 +2,7 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeCommand;

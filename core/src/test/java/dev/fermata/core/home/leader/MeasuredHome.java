@@ -2,6 +2,7 @@ package dev.fermata.core.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.port.Store;

@@ -3,9 +3,9 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.state.Answers;
 import dev.fermata.core.home.state.MessageLog;
-import dev.fermata.core.home.state.Phase;
+import dev.fermata.core.home.tables.Answers;
+import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;

@@ -6,8 +6,9 @@ import static dev.fermata.core.schema.Intent.Kind.TIMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;

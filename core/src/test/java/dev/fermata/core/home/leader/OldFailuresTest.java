@@ -3,7 +3,7 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.HomeCommand;

@@ -3,6 +3,7 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.schema.Answer;

@@ -3,8 +3,10 @@ package dev.fermata.core.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.ImageConverter;
-import dev.fermata.core.home.state.Revisions;
+import dev.fermata.core.home.tables.Revisions;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Finished;
 import dev.fermata.core.schema.HomeCommand;

@@ -8,10 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.leader.WritingAheadTest.CountingStore;
-import dev.fermata.core.home.state.Answers;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.task.HomeLog;
+import dev.fermata.core.home.task.Slices;
+import dev.fermata.core.home.watches.Watches;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Blocked;

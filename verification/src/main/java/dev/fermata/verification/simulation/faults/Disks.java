@@ -1,7 +1,7 @@
 package dev.fermata.verification.simulation.faults;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
+import dev.fermata.core.view.Views;
 import dev.fermata.verification.simulation.world.Computer;
 import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;

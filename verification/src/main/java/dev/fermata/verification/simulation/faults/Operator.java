@@ -1,8 +1,8 @@
 package dev.fermata.verification.simulation.faults;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.view.Views;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.Computer;

@@ -1,6 +1,5 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.core.control.Grants.Grant;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
@@ -8,6 +7,7 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.ChannelUse.Right;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.view.Grants.Grant;
 import dev.fermata.verification.simulation.programs.Tenants;
 import dev.fermata.verification.simulation.world.Check;
 import dev.fermata.verification.simulation.world.Clients;

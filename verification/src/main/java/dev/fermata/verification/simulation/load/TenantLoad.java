@@ -2,11 +2,11 @@ package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
-import dev.fermata.core.control.Stamps;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.simulation.load.Team.Origin;
 import dev.fermata.verification.simulation.programs.Tenants;

@@ -1,9 +1,9 @@
 package dev.fermata.verification.simulation.load;
 
-import dev.fermata.core.control.Views;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketRequest;
+import dev.fermata.core.view.Views;
 import dev.fermata.verification.simulation.programs.Seats;
 import dev.fermata.verification.simulation.world.Clients;
 import dev.fermata.verification.simulation.world.CoveragePoint;

@@ -1,7 +1,7 @@
 package dev.fermata.verification.simulation.stories;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.port.Loop;

@@ -2,7 +2,7 @@ package dev.fermata.verification.simulation.world;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
-import dev.fermata.core.home.leader.HomePolicy;
+import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import java.time.Duration;

@@ -1,0 +1,245 @@
+package dev.fermata.core.control;
+
+import dev.fermata.core.port.Timings;
+import dev.fermata.core.schema.Measurement;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness;
+import dev.fermata.core.schema.Slowness.Indicator;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Views;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets aside a node that is far slower than its peers, and returns it to service once it has been
+ * healthy for a while. It follows TiKV's slow-store eviction and Envoy's outlier detection.
+ *
+ * <p>Nodes are only compared with each other, so if all are slow, none is set aside. Invariant: a
+ * node is set aside only if those that are set aside or down remain a minority. Each relapse
+ * doubles the time for which a node must be healthy. Verdicts and relapses are in the view; a new
+ * control leader resets all other counts.
+ */
+final class OutlierDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
+
+  /** An outlier exceeds this many times the usual value, plus the indicator's tolerance. */
+  private static final int FACTOR = 3;
+
+  private static final int FEWEST_TO_COMPARE = 3;
+
+  /**
+   * A bad round adds two points, or four if the value is over twice its limit. A good round removes
+   * one. So a single pause has no effect, and the slowest nodes are set aside soonest.
+   */
+  private static final int POINTS_FOR_A_BAD_ROUND = 2;
+
+  private static final int POINTS_TO_SET_ASIDE = 4 * POINTS_FOR_A_BAD_ROUND;
+
+  private static final class NodeStatus {
+    @Nullable Slowness verdict;
+    int points;
+    int relapses;
+
+    /** The start of the process that was last heard from, or 0. */
+    long start;
+
+    /** How long the node has been healthy, since the verdict last changed. */
+    long healthyMillis;
+  }
+
+  private final Map<String, NodeStatus> statuses = new HashMap<>();
+  private final Timings timings;
+
+  OutlierDetector(View view, Timings timings) {
+    this.timings = timings;
+    for (var node : view.getNodesList()) {
+      statusOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
+      statusOf(node.getId()).relapses = node.getRelapses();
+      statusOf(node.getId()).start = node.getRelapsedStart();
+    }
+  }
+
+  /** Below this, a difference between nodes does too little harm to act on. */
+  private static int tolerance(Indicator indicator) {
+    return switch (indicator) {
+      case LAG, ROUND_TRIP -> 20;
+      case SYNC -> 30;
+      case LOSS -> 15;
+      case STEAL -> 200;
+      case INDICATOR_UNSPECIFIED, UNRECOGNIZED -> Integer.MAX_VALUE;
+    };
+  }
+
+  private static double limit(Indicator indicator, int usual) {
+    return (double) FACTOR * usual + tolerance(indicator);
+  }
+
+  private static int pointsFor(@Nullable Slowness worst) {
+    if (worst == null) {
+      return -1;
+    }
+    boolean severe = worst.getValue() > 2 * limit(worst.getIndicator(), worst.getUsual());
+    return severe ? 2 * POINTS_FOR_A_BAD_ROUND : POINTS_FOR_A_BAD_ROUND;
+  }
+
+  /** Returns the node's description with the current verdict added. */
+  NodeInfo judged(NodeInfo node) {
+    var status = statusOf(node.getId());
+    var judged = node.toBuilder().setRelapses(status.relapses);
+    judged.setRelapsedStart(status.relapses > 0 ? status.start : 0);
+    return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
+  }
+
+  /**
+   * Notes which process a node runs, and forgets the relapses of an earlier one. A new process is
+   * often slow at first, so each restart would otherwise double the cool-down.
+   */
+  void onProcess(String node, long start) {
+    var status = statusOf(node);
+    if (status.start != 0 && status.start != start) {
+      status.relapses = 0;
+    }
+    status.start = start;
+  }
+
+  /**
+   * Evaluates one round, and returns whether a verdict has changed.
+   *
+   * @param reports the measurements of the nodes that have reported recently
+   */
+  boolean judge(Map<String, List<Measurement>> reports, View view) {
+    statuses
+        .keySet()
+        .retainAll(view.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet()));
+
+    var sorted = sortByIndicator(reports);
+    boolean changed = false;
+    for (var report : reports.entrySet()) {
+      var node = report.getKey();
+      var status = statusOf(node);
+      var worst = worstOutlier(report.getValue(), sorted);
+      if (worst == null && isStillSlowToSync(status.verdict, report.getValue(), sorted)) {
+        worst = status.verdict;
+      }
+      int points = status.points + pointsFor(worst);
+      status.points = Math.clamp(points, 0, POINTS_TO_SET_ASIDE);
+      boolean healthy = status.points <= POINTS_FOR_A_BAD_ROUND;
+      status.healthyMillis = healthy ? status.healthyMillis + timings.control().heartbeatMillis : 0;
+      if (status.verdict != null) {
+        changed |= releaseIfHealthy(node, status);
+      } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
+        status.verdict = causeOf(worst, report.getValue(), sorted);
+        LOG.warn("{} is set aside as slow: {}", node, Views.describe(status.verdict));
+        changed = true;
+      } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {
+        status.healthyMillis = 0;
+        changed |= status.relapses > 0;
+        status.relapses = Math.max(0, status.relapses - 1);
+      }
+    }
+    return changed;
+  }
+
+  /** Idle nodes report no syncs, so a disk is then compared with what was usual at its verdict. */
+  private static boolean isStillSlowToSync(
+      @Nullable Slowness verdict, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    if (verdict == null
+        || verdict.getIndicator() != Indicator.SYNC
+        || sorted.getOrDefault(Indicator.SYNC, List.of()).size() >= FEWEST_TO_COMPARE) {
+      return false;
+    }
+    double limit = limit(Indicator.SYNC, verdict.getUsual());
+    return report.stream()
+        .anyMatch(it -> it.getIndicator() == Indicator.SYNC && it.getValue() > limit);
+  }
+
+  private boolean releaseIfHealthy(String node, NodeStatus status) {
+    var coolDown = timings.detector().coolDown;
+    if (status.healthyMillis < coolDown.millisAfter(status.relapses)) {
+      return false;
+    }
+    LOG.info("{} is back in service, after being well for {} ms", node, status.healthyMillis);
+    status.verdict = null;
+    status.healthyMillis = 0;
+    status.relapses = Math.min(status.relapses + 1, coolDown.maxDoublings());
+    return true;
+  }
+
+  /**
+   * Whether only a minority would be out of service. Nodes with storage and those without are
+   * counted separately, as neither kind can replace the other.
+   */
+  private boolean maySetAside(String id, View view) {
+    boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
+    var nodes = view.getNodesList().stream().filter(node -> node.getStorage() == storage).toList();
+    long out =
+        nodes.stream()
+            .filter(node -> !node.getId().equals(id))
+            .filter(node -> !node.getUp() || judged(node).hasSlow())
+            .count();
+    return 2 * (out + 1) < nodes.size();
+  }
+
+  private static Map<Indicator, List<Integer>> sortByIndicator(
+      Map<String, List<Measurement>> reports) {
+    var values = new EnumMap<Indicator, List<Integer>>(Indicator.class);
+    for (var report : reports.values()) {
+      report.forEach(
+          it ->
+              values.computeIfAbsent(it.getIndicator(), _ -> new ArrayList<>()).add(it.getValue()));
+    }
+    // Only machines with time to spare report steal. If most are busy, every machine is needed.
+    values.computeIfPresent(
+        Indicator.STEAL, (_, all) -> 2 * all.size() > reports.size() ? all : null);
+    values.values().forEach(Collections::sort);
+    return values;
+  }
+
+  /** A node that lags also answers pings late, so its network is blamed only if it does not lag. */
+  private static Slowness causeOf(
+      Slowness worst, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    var lag =
+        worstOutlier(
+            report.stream().filter(it -> it.getIndicator() == Indicator.LAG).toList(), sorted);
+    return lag != null && worst.getIndicator() == Indicator.ROUND_TRIP ? lag : worst;
+  }
+
+  /** The measurement that is furthest over its limit, if any is. */
+  private static @Nullable Slowness worstOutlier(
+      List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
+    Slowness worst = null;
+    double worstExcess = 1;
+    for (var measurement : report) {
+      var indicator = measurement.getIndicator();
+      var all = sorted.getOrDefault(indicator, List.of());
+      if (all.size() < FEWEST_TO_COMPARE) {
+        continue;
+      }
+      // For a node above the middle, this is the median of the others.
+      int usual = all.get((all.size() - 1) / 2);
+      double excess = measurement.getValue() / limit(indicator, usual);
+      if (excess > worstExcess) {
+        worstExcess = excess;
+        worst =
+            Slowness.newBuilder()
+                .setIndicator(indicator)
+                .setValue(measurement.getValue())
+                .setUsual(usual)
+                .build();
+      }
+    }
+    return worst;
+  }
+
+  private NodeStatus statusOf(String node) {
+    return statuses.computeIfAbsent(node, _ -> new NodeStatus());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.fermata.core.home.calls;
+
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.home.task.LeaderTask;
+import dev.fermata.core.home.task.WorkerPool;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Pinger;
+import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Wake;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Monitors the processes that are sending this home's outside calls. The process to which a call is
+ * assigned is its {@link Owner}. When the failure detector reports an owner as gone, a worker is
+ * told to take over that owner's calls.
+ */
+public final class CallSenderMonitor implements LeaderTask {
+
+  private static final class Sender {
+    final long knownAt;
+    final Set<String> workflows = new LinkedHashSet<>();
+    long nextReclaimAt = Long.MIN_VALUE;
+
+    Sender(long knownAt) {
+      this.knownAt = knownAt;
+    }
+  }
+
+  private final WorkflowTable workflows;
+  private final WorkerPool workerPool;
+  private final Pinger pinger;
+  private final Loop loop;
+  private final Map<Owner, Sender> senders = new LinkedHashMap<>();
+  private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
+
+  public CallSenderMonitor(
+      WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
+    this.workflows = workflows;
+    this.workerPool = workerPool;
+    this.pinger = pinger;
+    this.loop = loop;
+  }
+
+  @Override
+  public void onChange(WorkflowState workflow) {
+    var id = workflow.id();
+    var owners = workflow.calls().owners();
+    var before = byWorkflow.getOrDefault(id, List.of());
+    if (owners.equals(before)) {
+      return;
+    }
+    before.forEach(owner -> senderOf(owner).workflows.remove(id));
+    owners.forEach(owner -> senderOf(owner).workflows.add(id));
+    byWorkflow.compute(id, (_, _) -> owners.isEmpty() ? null : owners);
+  }
+
+  @Override
+  public void tick() {
+    senders.values().removeIf(sender -> sender.workflows.isEmpty());
+    senders.forEach(
+        (owner, sender) -> {
+          // After-commit calls that were restored from an older backup may name no owner.
+          boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
+          if (gone && loop.millis() >= sender.nextReclaimAt) {
+            sender.nextReclaimAt = loop.millis() + loop.timings().workflow().callResendMillis;
+            sender.workflows.forEach(workflow -> reclaim(workflow, owner));
+          }
+        });
+  }
+
+  private Sender senderOf(Owner owner) {
+    return senders.computeIfAbsent(owner, _ -> new Sender(loop.millis()));
+  }
+
+  /**
+   * Asks a worker to take over the calls. The count of earlier handovers lets the home ignore a
+   * late duplicate of the worker's request.
+   */
+  private void reclaim(String id, Owner lost) {
+    int handovers = Objects.requireNonNull(workflows.find(id)).handovers();
+    var wake = Wake.newBuilder().setWorkflow(id).setLost(lost).setHandovers(handovers);
+    workerPool.send(workerPool.workerFor(id), wake);
+  }
+}

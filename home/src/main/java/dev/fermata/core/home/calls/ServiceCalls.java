@@ -1,0 +1,566 @@
+package dev.fermata.core.home.calls;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.home.state.CallQueue;
+import dev.fermata.core.home.state.CallQueue.Section;
+import dev.fermata.core.home.task.HomeLog;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.CallReport;
+import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.PermitRequest;
+import dev.fermata.core.schema.ServiceCensus;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.service.Prepares;
+import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.service.TicketCalls;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One home's calls to one service: how many may go, and which of those that wait go next. */
+final class ServiceCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceCalls.class);
+
+  /**
+   * The limit on calls in flight to one service from one home, if the deploy gave the service no
+   * limit.
+   */
+  private static final int MAX_IN_FLIGHT = 10_000;
+
+  /**
+   * The limit on detached calls in flight. It keeps a backlog from flooding a service that has just
+   * recovered, and from using up the service's limit. Endings have as much again to themselves,
+   * since the other calls may be waiting for the locks that they free.
+   */
+  private static final int MAX_DETACHED_IN_FLIGHT = 256;
+
+  /**
+   * The limit on offers that the log has yet to apply. It makes a slow log apply backpressure to
+   * the draining of a backlog.
+   */
+  private static final int MAX_OFFERS = 32;
+
+  /** Smaller requests are limited only by their number. */
+  private static final int MIN_CHARGED_BYTES = 2 << 10;
+
+  private static final int MAX_LOG_LINES_A_SECOND = 10;
+
+  /**
+   * The sections that share, round-robin, the room left by held calls, so that no section's backlog
+   * starves another.
+   */
+  private static final List<Section> ROUND_ROBIN =
+      List.of(
+          Section.EARLY_RETRY,
+          Section.RETRY,
+          Section.DETACHED_NEW,
+          Section.DETACHED_RETRY,
+          Section.ENDING_RETRY,
+          Section.ENDING_REFUSED,
+          Section.DETACHED_REFUSED);
+
+  private record Offer(Section section, long madeAt) {}
+
+  private final int shard;
+  private final CallQueue queue;
+  private final HomeLog homeLog;
+  private final Router router;
+  private final Loop loop;
+  final String name;
+  final Permits permits;
+
+  /** Deeds that have waited for the archive, and need another permit. They count as in flight. */
+  final Queue<Runnable> releases = new ArrayDeque<>();
+
+  final ServiceHealth health;
+  final MostRetried mostRetried = new MostRetried();
+  private final Map<ByteString, Offer> offers = new HashMap<>();
+
+  /** The sizes of the large requests that are being sent. */
+  private final Map<ByteString, Integer> charged = new HashMap<>();
+
+  final MemoryBudget.Account memory;
+
+  /** The next requests are expected to be as large. */
+  int lastRequestBytes;
+
+  /** For each section, a lower bound on the due times. Scans begin there, to skip deleted keys. */
+  final long[] earliestDue = new long[Section.values().length];
+
+  /** New calls that were let through, and that the log has yet to apply. */
+  int admitted;
+
+  /**
+   * The sections of {@link #ROUND_ROBIN}, least recently served first. So one that waits for a
+   * token keeps its place while early retries, which need none, are served.
+   */
+  private final List<Section> turns = new ArrayList<>(ROUND_ROBIN);
+
+  /**
+   * The votes that have said yes, and when. Each keeps its place in the limit for its ending, or
+   * votes that wait for its locks could take every place.
+   */
+  final Map<ByteString, Long> keptPlaces = new HashMap<>();
+
+  /** The kept places whose endings have just been recorded. */
+  private int placesOfEndings;
+
+  private long usedAt;
+
+  /** A new leader gives the service the benefit of the doubt. */
+  private long respondedAt;
+
+  private boolean warnedOfAddress;
+  private long loggingSecond;
+  private int logLines;
+
+  ServiceCalls(
+      String name,
+      int shard,
+      CallQueue queue,
+      HomeLog homeLog,
+      Router router,
+      Loop loop,
+      MemoryBudget budget,
+      Runnable dispatch) {
+    this.name = name;
+    this.shard = shard;
+    this.queue = queue;
+    this.homeLog = homeLog;
+    this.router = router;
+    this.loop = loop;
+    permits = new Permits(name, shard, router, loop, dispatch);
+    health = new ServiceHealth(loop.timings().workflow(), loop.millis());
+    memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
+    respondedAt = loop.millis();
+    usedAt = loop.millis();
+  }
+
+  private long count(Section section) {
+    return queue.count(name, section);
+  }
+
+  private long offered(Section section) {
+    return offers.isEmpty()
+        ? 0
+        : offers.values().stream().filter(offer -> offer.section == section).count();
+  }
+
+  private long inFlight() {
+    return count(Section.SENDING) + count(Section.DETACHED_SENDING);
+  }
+
+  private long freePlaces() {
+    return limit() - inFlight() - admitted - offers.size() - keptPlaces.size();
+  }
+
+  private long room() {
+    long room = freePlaces();
+    if (lastRequestBytes < MIN_CHARGED_BYTES) {
+      return charged.isEmpty() || memory.room() > 0 ? room : Math.min(room, 0);
+    }
+    long affordable = memory.room() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
+    return Math.min(room, affordable - admitted - offers.size());
+  }
+
+  void charge(ByteString call, int bytes) {
+    lastRequestBytes = bytes;
+    if (bytes >= MIN_CHARGED_BYTES && charged.putIfAbsent(call, bytes) == null) {
+      memory.add(bytes);
+    }
+  }
+
+  void removed(ByteString call) {
+    mostRetried.remove(call);
+    if (!offers.isEmpty()) {
+      offers.remove(call);
+    }
+    var bytes = charged.isEmpty() ? null : charged.remove(call);
+    if (bytes != null) {
+      memory.add(-bytes);
+    }
+  }
+
+  boolean hasQueued() {
+    return count(Section.HELD) > 0
+        || count(Section.EARLY_RETRY) > 0
+        || count(Section.RETRY) > 0
+        || count(Section.DETACHED_NEW) > 0
+        || count(Section.DETACHED_RETRY) > 0
+        || count(Section.ENDING_NEW) > 0
+        || count(Section.ENDING_RETRY) > 0
+        || count(Section.ENDING_REFUSED) > 0
+        || count(Section.DETACHED_REFUSED) > 0;
+  }
+
+  /** Whether a vote that waits for its turn has reason to wait on. */
+  boolean isLive() {
+    return loop.millis() - respondedAt < Prepares.VOTE_TIMEOUT.toMillis();
+  }
+
+  /**
+   * Whether a new call may be sent now. Held calls come first, but reserve only as much room as can
+   * be offered to them at once. A held call costs more log entries than one that goes at once. So
+   * if new calls queued behind a backlog while their service had room, a busy log would never clear
+   * that backlog.
+   *
+   * <p>While the service is down, only the calls of an occasional append are sent, as a probe.
+   */
+  boolean hasRoomForNewCall(Append append) {
+    if (permits.areNeeded()) {
+      return false;
+    } else if (health.isDown()) {
+      return roomBesideEndings() > 0 && health.admitsProbe(append.getNonce(), loop.millis());
+    }
+    long unoffered = count(Section.HELD) - offered(Section.HELD);
+    unoffered += dueIn(Section.ENDING_NEW) + dueIn(Section.ENDING_RETRY);
+    return roomBesideEndings() > Math.min(unoffered, MAX_OFFERS);
+  }
+
+  /** Adds the calls that may go now to the wakes of their workflows. */
+  void dispatch(Map<String, Wake.Builder> wakes) {
+    if (placesOfEndings > 0) {
+      permits.reuse(placesOfEndings, () -> offer(Section.ENDING_NEW, wakes));
+      placesOfEndings = 0;
+    }
+    while (!releases.isEmpty() && permits.left() > 0) {
+      permits.spend();
+      loop.soon(releases.remove());
+    }
+    if (hasQueued() && hasAddress()) {
+      offer(wakes);
+    }
+    if (permits.areNeeded()) {
+      permits.update(
+          Math.min(MAX_OFFERS, permitsWanted() + releases.size()),
+          Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size(),
+          ending());
+    }
+  }
+
+  void tick() {
+    long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
+    offers.values().removeIf(offer -> offer.madeAt <= lapsed);
+    keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
+    if (hasQueued() || inFlight() + count(Section.DETACHED_FAILED) + count(Section.VOTED) > 0) {
+      usedAt = loop.millis();
+    }
+  }
+
+  boolean isLongUnused() {
+    return admitted == 0 && loop.millis() - usedAt > loop.timings().workflow().forgetServiceMillis;
+  }
+
+  void prepareEnded(ByteString prepare) {
+    placesOfEndings += keptPlaces.remove(prepare) == null ? 0 : 1;
+  }
+
+  void succeeded() {
+    noteResponse();
+    health.succeeded();
+    usedAt = loop.millis();
+  }
+
+  void failed(CallReport call, boolean unavailable) {
+    usedAt = loop.millis();
+    boolean wasDown = health.isDown();
+    // One shard that is down says nothing about the others.
+    if (unavailable && !isTheSpace()) {
+      boolean awaited =
+          call.getKind() == CallReport.Kind.ONCE
+              || call.getKind() == CallReport.Kind.KEYED
+              || call.getKind() == CallReport.Kind.PREPARE;
+      health.failed(
+          loop.millis(), awaited && call.getStage() == Stage.WAITING, call.getFailedAttempts());
+    } else {
+      noteResponse();
+      health.refused();
+    }
+    logFailure(call);
+    if (!wasDown && health.isDown()) {
+      LOG.warn(
+          "shard {}: '{}' keeps failing, so its calls wait while a few probe it. Last error: {}",
+          shard,
+          name,
+          call.getLastError());
+    }
+  }
+
+  ServiceCensus census() {
+    return ServiceCensus.newBuilder()
+        .setService(name)
+        .setInFlight(inFlight())
+        .setWaiting(count(Section.EARLY_RETRY) + count(Section.RETRY) + count(Section.HELD))
+        .setPending(
+            count(Section.DETACHED_NEW)
+                + count(Section.DETACHED_RETRY)
+                + count(Section.ENDING_NEW)
+                + count(Section.ENDING_RETRY)
+                + count(Section.DETACHED_SENDING))
+        .setFailed(count(Section.DETACHED_FAILED))
+        .setBackingOff(health.isDown())
+        .build();
+  }
+
+  private void noteResponse() {
+    respondedAt = loop.millis();
+    if (health.isDown()) {
+      LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, name);
+    }
+  }
+
+  private void logFailure(CallReport call) {
+    if (loggingSecond != loop.millis() / 1_000) {
+      loggingSecond = loop.millis() / 1_000;
+      logLines = 0;
+    }
+    if (++logLines > MAX_LOG_LINES_A_SECOND) {
+      return;
+    }
+    var nextStep =
+        switch (call.getStage()) {
+          case WAITING -> "next in " + (call.getNextTry() - homeLog.now()) + " ms";
+          case FAILED -> "it is kept until an operator resends or discards it";
+          case CLOSED, SENDING, ACCEPTED, UNRECOGNIZED -> "the program is told";
+        };
+    var line =
+        "%s: %s/%s failed at attempt %d (%s); %s%s"
+            .formatted(
+                call.getWorkflow(),
+                call.getService(),
+                call.getOperation(),
+                call.getFailedAttempts(),
+                call.getLastError(),
+                nextStep,
+                logLines == MAX_LOG_LINES_A_SECOND ? ". No more are logged this second" : "");
+    if (call.getStage() == Stage.FAILED) {
+      LOG.warn("{}", line);
+    } else {
+      LOG.info("{}", line);
+    }
+  }
+
+  /** How many calls lack only a permit. None does while the log is behind, or they would bunch. */
+  private int permitsWanted() {
+    long lateIfBefore = loop.millis() - ControlTimings.RATE_SLACK_MILLIS / 2;
+    if (offers.values().stream().anyMatch(offer -> offer.madeAt < lateIfBefore)) {
+      return 0;
+    }
+    long due = dueIn(Section.HELD) + dueIn(Section.ENDING_NEW);
+    for (var section : ROUND_ROBIN) {
+      due += dueIn(section);
+    }
+    long room = Math.max(roomIn(Section.HELD), roomIn(Section.ENDING_NEW));
+    return Math.clamp(Math.min(due, room), 0, MAX_OFFERS);
+  }
+
+  private long dueIn(Section section) {
+    long unoffered = count(section) - offered(section);
+    if (unoffered <= 0 || earliestDue[section.ordinal()] > homeLog.now()) {
+      return 0;
+    }
+    long allowed = health.allowance(isUrgent(section), loop.millis());
+    return Math.clamp(Math.min(roomIn(section), allowed), 0, unoffered);
+  }
+
+  private boolean isUrgent(Section section) {
+    return section == Section.HELD
+        || section == Section.EARLY_RETRY
+        || section == Section.ENDING_NEW
+        || (section == Section.DETACHED_NEW && isTheSpace());
+  }
+
+  private boolean isTheSpace() {
+    return name.equals(TicketCalls.SERVICE);
+  }
+
+  static boolean isKnown(Router router, String service) {
+    return router.view().containsServices(service) || service.equals(TicketCalls.SERVICE);
+  }
+
+  private boolean hasAddress() {
+    boolean known = isKnown(router, name);
+    if (!known && !warnedOfAddress) {
+      LOG.warn(
+          "shard {}: calls of '{}' wait, since it has no address. Deploy with --service {}=URL.",
+          shard,
+          name,
+          name);
+    }
+    warnedOfAddress = !known;
+    return known;
+  }
+
+  private void offer(Map<String, Wake.Builder> wakes) {
+    offer(Section.ENDING_NEW, wakes);
+    if (count(Section.HELD) > 0 || permits.areNeeded()) {
+      // The others would leave these no room.
+      offer(Section.ENDING_RETRY, wakes);
+      offer(Section.ENDING_REFUSED, wakes);
+    }
+    offer(Section.HELD, wakes);
+    // One that took all tokens in its turn, and earned none, would hold the others to the probes'
+    // rate.
+    var wantTokens = EnumSet.noneOf(Section.class);
+    for (var section : turns) {
+      if (health.needsToken(isUrgent(section)) && dueIn(section) > 0) {
+        wantTokens.add(section);
+      }
+    }
+    for (var section : List.copyOf(turns)) {
+      int before = offers.size();
+      offer(section, wantTokens.remove(section) ? wantTokens.size() : 0, wakes);
+      if (offers.size() > before) {
+        turns.remove(section);
+        turns.add(section);
+      }
+    }
+  }
+
+  private void offer(Section section, Map<String, Wake.Builder> wakes) {
+    offer(section, 0, wakes);
+  }
+
+  /** Leaves equal parts of the retry budget to so many other sections. */
+  private void offer(Section section, int others, Map<String, Wake.Builder> wakes) {
+    if (earliestDue[section.ordinal()] > homeLog.now() || count(section) <= offered(section)) {
+      return;
+    }
+    boolean urgent = isUrgent(section);
+    long allowed = health.allowance(urgent, loop.millis());
+    long wanted = Math.min(roomIn(section), Math.max(allowed / (1 + others), Math.min(allowed, 1)));
+    wanted = Math.min(wanted, permits.left());
+    if (wanted > 0 && health.needsToken(urgent)) {
+      wanted -= offerMostRetried(section, wanted, wakes);
+    }
+    if (wanted > 0) {
+      int offered = offerOldest(section, wanted, wakes);
+      if (health.needsToken(urgent)) {
+        health.spend(offered);
+        mostRetried.queueSpent(section, offered);
+      }
+    }
+  }
+
+  /** Offers the calls that have been due longest, and returns how many. */
+  private int offerOldest(Section section, long wanted, Map<String, Wake.Builder> wakes) {
+    long now = homeLog.now();
+    int index = section.ordinal();
+    int before = offers.size();
+    long from = earliestDue[index];
+    earliestDue[index] = Long.MAX_VALUE;
+    queue.scan(
+        section,
+        name,
+        from,
+        item -> {
+          earliestDue[index] = Math.min(earliestDue[index], item.due());
+          var offer = new Offer(section, loop.millis());
+          if (item.due() <= now && offers.putIfAbsent(item.call().getCall(), offer) == null) {
+            wakes.computeIfAbsent(item.workflow(), _ -> Wake.newBuilder()).addDue(item.call());
+            permits.spend();
+          }
+          return item.due() <= now && offers.size() - before < wanted;
+        });
+    return offers.size() - before;
+  }
+
+  /** Offers the calls that have failed most, in this section's turn, and returns how many. */
+  private int offerMostRetried(Section turn, long wanted, Map<String, Wake.Builder> wakes) {
+    int offered = 0;
+    for (var retry : mostRetried.dueIn(turn, homeLog.now())) {
+      if (offered < wanted
+          && roomIn(retry.section()) > 0
+          && !offers.containsKey(retry.call().getCall())
+          && mostRetried.trySpend(turn)) {
+        offers.put(retry.call().getCall(), new Offer(retry.section(), loop.millis()));
+        wakes.computeIfAbsent(retry.workflow(), _ -> Wake.newBuilder()).addDue(retry.call());
+        permits.spend();
+        offered++;
+      }
+    }
+    health.spend(offered);
+    return offered;
+  }
+
+  private long roomIn(Section section) {
+    long room =
+        switch (section) {
+          case DETACHED_NEW, DETACHED_RETRY, DETACHED_REFUSED ->
+              Math.min(roomBesideEndings(), detachedRoom());
+          case ENDING_NEW, ENDING_RETRY, ENDING_REFUSED ->
+              Math.min(room(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
+          case HELD, EARLY_RETRY, RETRY, SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED ->
+              roomBesideEndings();
+        };
+    return Math.min(room, MAX_OFFERS - offers.size());
+  }
+
+  /**
+   * Leaves the last place to an ending that is still to come, since the calls in all others may be
+   * waiting for its locks.
+   */
+  private long roomBesideEndings() {
+    return needsPlaceForEnding() ? Math.min(room(), freePlaces() - 1) : room();
+  }
+
+  private boolean needsPlaceForEnding() {
+    return keptPlaces.isEmpty()
+        && count(Section.VOTED) + count(Section.ENDING_RETRY) + count(Section.ENDING_REFUSED) > 0;
+  }
+
+  private PermitRequest.Ending ending() {
+    if (isSurelyDue(Section.ENDING_NEW)
+        || isSurelyDue(Section.ENDING_RETRY)
+        || isSurelyDue(Section.ENDING_REFUSED)) {
+      return PermitRequest.Ending.DUE;
+    }
+    return needsPlaceForEnding() ? PermitRequest.Ending.OWED : PermitRequest.Ending.NONE;
+  }
+
+  /**
+   * {@link #dueIn} goes by a lower bound. The last place, if given in vain, goes to another call.
+   */
+  private boolean isSurelyDue(Section section) {
+    if (dueIn(section) > 0) {
+      queue.scan(
+          section,
+          name,
+          earliestDue[section.ordinal()],
+          first -> {
+            earliestDue[section.ordinal()] = first.due();
+            return false;
+          });
+    }
+    return dueIn(section) > 0;
+  }
+
+  private long detachedRoom() {
+    return MAX_DETACHED_IN_FLIGHT - count(Section.DETACHED_SENDING) - offers.size();
+  }
+
+  /**
+   * This home's share of the service's limit. One that is too low to share needs {@link Permits}.
+   */
+  private int limit() {
+    int limit = router.view().getServiceLimitsOrDefault(name, 0);
+    if (limit <= 0) {
+      return MAX_IN_FLIGHT;
+    }
+    int shards = Groups.shardCount(router.view());
+    return ServiceLimits.isIndivisible(router.view(), name)
+        ? limit
+        : limit / shards + (shard < limit % shards ? 1 : 0);
+  }
+}

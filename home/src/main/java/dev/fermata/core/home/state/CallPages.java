@@ -1,0 +1,237 @@
+package dev.fermata.core.home.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.home.tables.PageCoder;
+import dev.fermata.core.home.tables.Table;
+import dev.fermata.core.home.tables.Unwrapped;
+import dev.fermata.core.port.Store;
+import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.Call;
+import dev.fermata.core.schema.CallPage;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.WorkflowRecord;
+import dev.fermata.core.service.Prepares;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of one call table. Calls are numbered in the order of their intents, and stored
+ * in pages, of which only the changed ones are written. A large request or answer is written once,
+ * under a key of its own. So recording an answer costs its own bytes and one small page, however
+ * many came before it. The first page is part of the workflow's record, which makes a small
+ * workflow a single value.
+ */
+final class CallPages {
+  static final int PAGE_CALLS = 16;
+
+  /** A larger body gets its own key. Below this size the key would cost more than it saves. */
+  private static final int MAX_INLINE_BYTES = 512;
+
+  private final Store store;
+  private final String workflow;
+
+  /** By number. The place of an evicted entry is null, until a new one takes it. */
+  private final List<@Nullable CallEntry> numbered = new ArrayList<>();
+
+  private final BitSet free = new BitSet(0);
+  private final BitSet changedPages = new BitSet(0);
+  private int storedPages;
+
+  CallPages(Store store, String workflow) {
+    this.store = store;
+    this.workflow = workflow;
+  }
+
+  /** Reads every entry, without large bodies. */
+  List<CallEntry> read(WorkflowRecord record, CallQueue queue) {
+    var calls = new ArrayList<>(record.getCallsList());
+    // Before there were pages, the record held every call.
+    changedPages.set(0, pagesFor(calls.size()));
+    storedPages = record.getCallPages();
+    for (int page = 1; page <= storedPages; page++) {
+      var stored = store.get(Table.CALL_PAGES.key(workflow, page));
+      calls.addAll(Stored.parse(CallPage.parser(), stored).getCallsList());
+    }
+    var entries = new ArrayList<CallEntry>(calls.size());
+    var coder = new PageCoder();
+    for (var call : calls) {
+      if (call.getSerializedSize() == 0) {
+        free.set(numbered.size());
+        numbered.add(null);
+        continue;
+      }
+      var entry = CallEntry.fromStored(numbered.size(), call, coder.readLabel(call));
+      entry.delivery =
+          Delivery.read(
+              queue, workflow, entry.call, coder.withTerms(call), record.getStatus().hasEnding());
+      if (entry.hasStoredRequest) {
+        releaseRequest(entry);
+      }
+      numbered.add(entry);
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  /** Returns a new entry, with the lowest number that is free. */
+  CallEntry add(Intent intent, long time) {
+    int number = free.isEmpty() ? numbered.size() : free.nextSetBit(0);
+    var entry =
+        new CallEntry(number, intent.getCall(), intent.getKind(), CallEntry.deadline(intent, time));
+    entry.question = intent.getQuestion();
+    entry.prepare = intent.hasPrepares() ? Prepares.factsOf(intent) : null;
+    if (number == numbered.size()) {
+      numbered.add(entry);
+    } else {
+      numbered.set(number, entry);
+      free.clear(number);
+    }
+    changed(entry);
+    return entry;
+  }
+
+  /** Frees an entry's number for another. */
+  void evict(CallEntry entry) {
+    changed(entry);
+    deleteBodies(entry);
+    numbered.set(entry.number, null);
+    free.set(entry.number);
+  }
+
+  void changed(CallEntry entry) {
+    changedPages.set(entry.number / PAGE_CALLS);
+  }
+
+  /** The entry's answer with its body, wherever that is. */
+  Answer answerOf(CallEntry entry) {
+    var answer = entry.answer();
+    return entry.storedBytes > 0 && answer.getBody().isEmpty()
+        ? answer.toBuilder().setBody(get(Table.ANSWERS, entry.number)).build()
+        : answer;
+  }
+
+  int places() {
+    return numbered.size();
+  }
+
+  /** Whether the record that was last written or read holds the whole table. */
+  boolean isInRecord() {
+    if (isPaged()) {
+      return false;
+    }
+    for (var entry : numbered) {
+      if (entry != null && (entry.hasStoredRequest || entry.hasStoredAnswer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isPaged() {
+    return storedPages > 0;
+  }
+
+  /** Whether no command can change this stored call any more, once its workflow has ended. */
+  static boolean isClosed(Call call) {
+    return call.hasAnswer() && !call.hasDelivery();
+  }
+
+  /** Writes the changed pages, and puts the first in the record. */
+  void writeTo(WorkflowRecord.Builder record) {
+    // Only the first page is sure to be written after the end, so only it may depend on that.
+    writePage(0, !record.getStatus().hasEnding(), record::addCalls);
+    for (int page = 0; (page = changedPages.nextSetBit(page + 1)) > 0; ) {
+      var stored = CallPage.newBuilder();
+      writePage(page, true, stored::addCalls);
+      store.put(Table.CALL_PAGES.key(workflow, page), stored.build().toByteArray());
+    }
+    changedPages.clear();
+    storedPages = Math.max(0, pagesFor(numbered.size()) - 1);
+    record.setCallPages(storedPages);
+  }
+
+  void delete() {
+    for (int page = 1; page <= storedPages; page++) {
+      store.delete(Table.CALL_PAGES.key(workflow, page));
+    }
+    numbered.stream().filter(Objects::nonNull).forEach(this::deleteBodies);
+    numbered.clear();
+    free.clear();
+    changedPages.clear();
+    storedPages = 0;
+  }
+
+  private void writePage(int page, boolean withLabels, Consumer<Call> calls) {
+    var stored = Call.newBuilder();
+    var coder = new PageCoder();
+    int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
+    for (int number = page * PAGE_CALLS; number < end; number++) {
+      var entry = numbered.get(number);
+      if (entry != null) {
+        separateRequest(entry);
+        separateAnswer(entry);
+        entry.writeTo(stored);
+        coder.shareTerms(stored);
+        coder.writeLabel(withLabels ? entry.label() : ByteString.EMPTY, stored);
+      }
+      calls.accept(stored.build());
+      stored.clear();
+    }
+  }
+
+  /** Moves a large request from memory to a key of its own, or deletes one that is done with. */
+  private void separateRequest(CallEntry entry) {
+    var request = entry.delivery == null ? ByteString.EMPTY : entry.delivery.requestInMemory();
+    if (request != null && request.size() > MAX_INLINE_BYTES) {
+      store.put(Table.REQUESTS.key(workflow, entry.number), Unwrapped.of(request));
+      entry.hasStoredRequest = true;
+      releaseRequest(entry);
+    } else if (request != null && entry.hasStoredRequest) {
+      store.delete(Table.REQUESTS.key(workflow, entry.number));
+      entry.hasStoredRequest = false;
+    }
+  }
+
+  /** The same for an answer, which also stays in memory until a worker has seen it. */
+  private void separateAnswer(CallEntry entry) {
+    var body = entry.answer == null ? ByteString.EMPTY : entry.answer.getBody();
+    if (entry.storedBytes == 0 && body.size() > MAX_INLINE_BYTES) {
+      store.put(Table.ANSWERS.key(workflow, entry.number), Unwrapped.of(body));
+      entry.storedBytes = body.size();
+    } else if (entry.storedBytes == 0 && entry.hasStoredAnswer) {
+      store.delete(Table.ANSWERS.key(workflow, entry.number));
+    }
+    entry.hasStoredAnswer = entry.storedBytes > 0;
+    if (entry.hasStoredAnswer && entry.seen && !body.isEmpty()) {
+      entry.answer = entry.answer().toBuilder().clearBody().build();
+    }
+  }
+
+  private void releaseRequest(CallEntry entry) {
+    entry.delivery().releaseRequest(() -> get(Table.REQUESTS, entry.number));
+  }
+
+  private void deleteBodies(CallEntry entry) {
+    if (entry.hasStoredRequest) {
+      store.delete(Table.REQUESTS.key(workflow, entry.number));
+    }
+    if (entry.hasStoredAnswer) {
+      store.delete(Table.ANSWERS.key(workflow, entry.number));
+    }
+  }
+
+  private ByteString get(Table table, int number) {
+    var stored = store.get(table.key(workflow, number));
+    return UnsafeByteOperations.unsafeWrap(Objects.requireNonNull(stored));
+  }
+
+  private static int pagesFor(int calls) {
+    return Math.ceilDiv(calls, PAGE_CALLS);
+  }
+}

@@ -1,0 +1,362 @@
+package dev.fermata.core.workflow;
+
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.ConversationState;
+import dev.fermata.core.schema.ConversationState.Saying;
+import dev.fermata.core.schema.ConversationStateOrBuilder;
+import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks what the outside has heard from a run, and which inputs are replies to that. See
+ * journal/replay-retry-or-pause.md.
+ *
+ * <p>A <em>reply</em> is a message, an answer to a deed that was posted later, or a tuple that was
+ * put after the workflow had said something, unless its channel is stock. A {@link Review} will not
+ * retry a match that a reply has followed, and the {@link ReplyGuard} judges the replies that come
+ * after a journal has been cut.
+ *
+ * <p>Invariant: the home stores the {@link ConversationState} together with the events that it
+ * describes. So a run finds out about every cut of its journal, whoever has made it.
+ */
+public final class Conversation {
+  /** What a new run is told of the one before it. */
+  public record Inherited(
+      @Nullable ConversationState state, @Nullable RetryTerms terms, boolean mayHaveOlderRewinds) {
+    public static Inherited from(History history) {
+      return new Inherited(
+          history.hasConversation() ? history.getConversation() : null,
+          history.hasRetryTerms() ? history.getRetryTerms() : null,
+          history.getMayHaveOlderRewinds());
+    }
+  }
+
+  /** How many sayings and replies are remembered. Forgetting one can only cause a pause. */
+  static final int REMEMBERED = 8;
+
+  private final Interpreter interpreter;
+  private final JournalTail journal;
+  private final ConversationState.Builder state;
+  private final ReplyGuard guard;
+
+  /** A position that precedes all that the run has yet to say. */
+  private Position present = Position.getDefaultInstance();
+
+  /** The last event that delivered a message, a posted answer or a timer. */
+  private long lastInput;
+
+  private boolean hasReadData;
+
+  /** The channels on which a look has found nothing since the last sleep began. */
+  private final Set<String> missed = new LinkedHashSet<>();
+
+  /** The journal must be at its checkpoint. */
+  Conversation(Interpreter interpreter, JournalTail journal, Inherited inherited) {
+    this.interpreter = interpreter;
+    this.journal = journal;
+    var stored = inherited.state();
+    state = stored == null ? ConversationState.newBuilder() : stored.toBuilder();
+    guard = new ReplyGuard(interpreter, journal, state, inherited);
+    if (state.getFirstTimer() >= journal.length()) {
+      state.clearFirstTimer();
+    }
+    // A checkpoint does not say what came before it.
+    lastInput = journal.position();
+    hasReadData = journal.position() > 0;
+    if (stored == null && journal.length() > 0) {
+      // An earlier release has run it, which may have said anything after any match.
+      state.setEvents(journal.length()).addSayingsBuilder().setEvents(journal.length());
+    }
+  }
+
+  /** Notes a check that came after a drain, and before the drained progress was appended. */
+  public static void checkedAt(ConversationState.Builder state, Position position) {
+    spendWaiver(state);
+    int last = state.getSayingsCount() - 1;
+    if (last >= 0
+        && state.getSayings(last).getEvents() == state.getEvents()
+        && !isRepeated(state, state.getSayings(last))) {
+      var saying = state.getSayings(last);
+      var after = SerialOrder.later(saying.getAfter(), position);
+      state.setSayings(last, saying.toBuilder().setAfter(after));
+    }
+  }
+
+  /** The state for a run that is loaded from the home and then cut. */
+  public static ConversationState forARewind(Progress unsent) {
+    var state = unsent.getConversation();
+    // The outside knows nothing of the events that the home never got, unless they are repeated.
+    long heardUntil = unsent.getSegment().getFrom();
+    for (var saying : state.getSayingsList()) {
+      if (isRepeated(state, saying)) {
+        heardUntil = Math.max(heardUntil, saying.getEvents());
+      }
+    }
+    return state.toBuilder().setEvents(heardUntil).build();
+  }
+
+  /** Whether a run before the last cut had said this. It then keeps the date of that run. */
+  private static boolean isRepeated(ConversationStateOrBuilder state, Saying saying) {
+    return state.hasDoubt() && saying.getAfter().equals(state.getDoubt().getSaidAfter());
+  }
+
+  /**
+   * A waiver is for the change that its pause has shown. A check that passes shows that is gone.
+   */
+  private static void spendWaiver(ConversationState.Builder state) {
+    if (state.getHoldsRetryWaiver()) {
+      state.clearHoldsRetryWaiver().setRetryWaivers(state.getRetryWaivers() + 1);
+    }
+  }
+
+  /** Whether the branch waits for a message, or for a tuple that is not stock. */
+  public static boolean listens(@Nullable Wait wait) {
+    return wait instanceof Wait.Matching match
+        && Inputs.listens(match)
+        && (match.mayCarryAReply() || match.hasMailbox());
+  }
+
+  static boolean isPosted(Intent call, Answer answer) {
+    return answer.getPosted() && Ledger.isDeed(call);
+  }
+
+  public ReplyGuard guard() {
+    return guard;
+  }
+
+  /** Whether a reply may be for something that this run has said. */
+  boolean hasSpoken() {
+    return state.getSayingsCount() > 0;
+  }
+
+  /** A match before this event needs a {@link Review} if it turns false. A later one is retried. */
+  long reviewBefore() {
+    return Math.max(lastInput, hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0);
+  }
+
+  /** Whether the next saying needs an exact position, to tell later replies from old tuples. */
+  boolean needsPosition() {
+    return hasReadData;
+  }
+
+  /** Whether a check must find out if an operator's waiver is still needed. */
+  boolean holdsAWaiver() {
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+    }
+    return state.getHoldsRetryWaiver();
+  }
+
+  void checked(Position position) {
+    present = SerialOrder.later(present, position);
+    spendWaiver(state);
+  }
+
+  /** The same for a check of what the last drain has said. */
+  void checkedAfterTheDrain(Position position) {
+    checked(position);
+    checkedAt(state, position);
+  }
+
+  /** Whether a branch waits for a reply. */
+  boolean anyListens() {
+    return interpreter.inputs().anyListens()
+        && interpreter.tree().branches().stream().anyMatch(it -> listens(it.waitingFor));
+  }
+
+  /** Whether one of the tuples that the finding has picked or counted may be a reply. */
+  public boolean mayHoldAReply(Wait.Matching match, Finding finding) {
+    if (finding.hasSnapshot()) {
+      return false;
+    }
+    for (var pick : finding.getPicksList()) {
+      if (mayFindAReply(match, pick.getWant())) {
+        return true;
+      }
+    }
+    return finding.getCount() > 0 && mayFindAReply(match, 0);
+  }
+
+  /**
+   * A look for tuples without fields is one at stock, unless it waits, polls or follows a timer.
+   */
+  private boolean mayFindAReply(Wait.Matching match, int want) {
+    return match.mayCarryAReply(want)
+        && (Inputs.listens(match)
+            || !match.isForBareCopies(want)
+            || followsATimer()
+            || state.getPolledChannelsList().contains(match.subject()));
+  }
+
+  /** Adds to a new finding what a review needs to know of its time. The guard may refuse it. */
+  Finding dated(Branch branch, Wait.Matching match, Finding finding) {
+    var pages = interpreter.channels().pageCache();
+    var readAt = pages.readAt(match.wants(), finding);
+    var dated = finding;
+    if (readAt != null) {
+      present = SerialOrder.later(present, readAt);
+      dated = dated.toBuilder().setReadAt(readAt).build();
+    }
+    if (!mayHoldAReply(match, finding)) {
+      return dated;
+    }
+    // A count does not say when its tuples were put.
+    var cameAt =
+        finding.getPicksCount() == 0
+            ? null
+            : pages.cameBy(match.wants(), finding, match::mayCarryAReply);
+    return dated.toBuilder().setReplyTo(admit(branch, match, cameAt)).build();
+  }
+
+  /**
+   * Returns the `reply_to` of tuples that may be a reply. The guard may refuse them.
+   *
+   * @param cameAt when the last of them was put, or null if that is unknown
+   */
+  long admit(Branch branch, Wait.Matching match, @Nullable Position cameAt) {
+    guard.admitTuples(branch, match, cameAt);
+    long replyTo = 0;
+    for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
+      if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
+        replyTo = saying.getEvents();
+      }
+    }
+    return replyTo;
+  }
+
+  /** Notes a match on the space, before it is journaled. */
+  void matching(Wait.Matching match, Finding finding) {
+    if (finding.getReplyTo() > 0) {
+      noteReply();
+    }
+    if (finding.getPicksCount() + finding.getCount() == 0
+        && !Inputs.listens(match)
+        && match.mayCarryAReply()
+        && interpreter.outputs().hash() != 0) {
+      missed.add(match.subject());
+    }
+    state.setMatchedUntil(Math.max(state.getMatchedUntil(), journal.position() + 1));
+    for (int want = 0; !hasReadData && want < match.wants().size(); want++) {
+      hasReadData = match.mayCarryAReply(want) && !match.isForBareCopies(want);
+    }
+  }
+
+  /**
+   * Notes a match that takes or reads a message, before it is journaled. The guard may refuse it.
+   */
+  void receiving(Branch branch, String mailbox, int number) {
+    guard.admitMessage(branch, mailbox, number);
+    noteReply();
+  }
+
+  /**
+   * To sleep after a look that has found nothing is to poll. The state keeps that through all cuts,
+   * since a retry may find the tuple at its first look.
+   */
+  private void notePolls() {
+    if (!missed.isEmpty()
+        && interpreter.tree().branches().stream()
+            .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping)) {
+      missed.removeAll(state.getPolledChannelsList());
+      state.addAllPolledChannels(missed);
+      missed.clear();
+    }
+  }
+
+  void messageDelivered() {
+    lastInput = journal.position();
+  }
+
+  /** Notes the answer of a call or timer, before it is journaled. The guard may refuse it. */
+  void answering(Branch branch, Intent call, Answer answer) {
+    if (isPosted(call, answer)) {
+      guard.admitPost(branch, call);
+      noteReply();
+    }
+    if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {
+      lastInput = journal.position();
+    }
+    if (call.getKind() == Intent.Kind.TIMER && !followsATimer()) {
+      state.setFirstTimer(journal.position());
+    }
+    guard.oldCalls.answered(call.getCall());
+  }
+
+  boolean isDropped(String mailbox, int number) {
+    return ReplyGuard.contains(state.getDroppedList(), mailbox, number);
+  }
+
+  /**
+   * Returns the state for a drain.
+   *
+   * @param speaks whether the drain shows the outside all that the run has said so far
+   */
+  ConversationState drain(boolean speaks) {
+    notePolls();
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+      state.setEvents(journal.length());
+      if (speaks) {
+        noteSaying();
+        guard.noteShown();
+      }
+    }
+    guard.oldCalls.store();
+    return state.build();
+  }
+
+  /** The state as of the last drain, with all doubts that the run has taken on since. */
+  ConversationState state() {
+    notePolls();
+    if (!interpreter.isReplaying()) {
+      guard.goLive();
+    }
+    guard.oldCalls.store();
+    return state.build();
+  }
+
+  void noteSaying() {
+    noteSaying(present);
+  }
+
+  /**
+   * @param after a position that precedes the first time that any run has said this
+   */
+  void noteSaying(Position after) {
+    long covered = hasSpoken() ? state.getSayingsList().getLast().getEvents() : 0;
+    if (interpreter.outputs().hash() == state.getSaid() || state.getMatchedUntil() <= covered) {
+      return;
+    }
+    if (state.getSayingsCount() == REMEMBERED) {
+      // The oldest two become one, for which more tuples count as replies.
+      var merged = state.getSayings(0).toBuilder().setEvents(state.getSayings(1).getEvents());
+      state.setSayings(1, merged).removeSayings(0);
+    }
+    var saying = Saying.newBuilder().setEvents(journal.length());
+    state.addSayings(after.getCounter() == 0 ? saying : saying.setAfter(after));
+  }
+
+  /** Notes a reply, before it is journaled. */
+  void noteReply() {
+    if (state.getRepliesCount() == REMEMBERED) {
+      state.removeReplies(0);
+    }
+    state.addReplies(
+        ConversationState.Reply.newBuilder()
+            .setEvent(journal.position())
+            .setState(guard.saidAndRead()));
+  }
+
+  private boolean followsATimer() {
+    return state.hasFirstTimer() && state.getFirstTimer() < journal.position();
+  }
+}

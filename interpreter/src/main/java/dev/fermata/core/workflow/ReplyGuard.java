@@ -1,0 +1,365 @@
+package dev.fermata.core.workflow;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ConversationState;
+import dev.fermata.core.schema.ConversationStateOrBuilder;
+import dev.fermata.core.schema.Doubt;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MessageRange;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pauses a run before it gets a reply that may be meant for an earlier run. It is the one guard for
+ * every cut of a journal: a retry that a {@link Review} allows, and the cuts that have no review,
+ * which are a retry by hand, a migration, a released prepare and the retry after a limit.
+ *
+ * <p>Invariant: without a waiver, a reply reaches only a run that has said again all that earlier
+ * runs have said. After a cut without a review, that run must also have read the same.
+ */
+public final class ReplyGuard {
+  private final Interpreter interpreter;
+  private final JournalTail journal;
+  private final ConversationState.Builder state;
+  private final Conversation.Inherited inherited;
+  private final boolean isCut;
+  final OldCalls oldCalls;
+
+  /** The position of the first saying that the cut has removed, or null if it has removed none. */
+  private @Nullable Position firstUnsaid;
+
+  private List<Long> cutReplies = List.of();
+  private boolean isLive;
+
+  /** A replay that only compares or describes is never paused. */
+  public boolean isOff;
+
+  ReplyGuard(
+      Interpreter interpreter,
+      JournalTail journal,
+      ConversationState.Builder state,
+      Conversation.Inherited inherited) {
+    this.interpreter = interpreter;
+    this.journal = journal;
+    this.state = state;
+    this.inherited = inherited;
+    isCut = journal.length() < state.getEvents();
+    oldCalls = new OldCalls(interpreter, state);
+    if (isCut) {
+      cutSayings();
+
+      cutReplies =
+          state.getRepliesList().stream()
+              .filter(it -> it.getEvent() >= journal.length())
+              .map(ConversationState.Reply::getState)
+              .toList();
+    }
+    // The replay notes its replies again.
+    while (state.getRepliesCount() > 0
+        && state.getRepliesList().getLast().getEvent() >= journal.position()) {
+      state.removeReplies(state.getRepliesCount() - 1);
+    }
+  }
+
+  static boolean contains(List<MessageRange> ranges, String mailbox, int number) {
+    for (var range : ranges) {
+      if (range.getMailbox().equals(mailbox)
+          && number >= range.getFrom()
+          && number < range.getUntil()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the run has yet to say something that an earlier one has said. */
+  boolean isBehind() {
+    var doubt = state.getDoubt();
+    return doubt.getLasting() || doubt.getMarksCount() > 0;
+  }
+
+  long saidAndRead() {
+    return interpreter.outputs().hash() + interpreter.inputs().reads();
+  }
+
+  /** Acts on cuts and waivers, once the replay has shown where the run stands. */
+  void goLive() {
+    if (isLive) {
+      return;
+    }
+    isLive = true;
+    if (inherited.state() == null) {
+      new OldRewinds(interpreter, journal).convert(state, inherited.mayHaveOlderRewinds());
+      if (state.hasDoubt()) {
+        oldCalls.note(false);
+      }
+    }
+    if (isCut) {
+      oldCalls.note(inherited.terms() != null);
+      noteCut(inherited.terms());
+    } else if (inherited.terms() != null) {
+      noteMessages(inherited.terms());
+    } else if (inherited.state() == null && journal.length() > 0 && !journal.hasGrown()) {
+      noteShown();
+    } else if (journal.wasAllStored()
+        && !journal.hasGrown()
+        && !isBehind()
+        && !interpreter.calls().hasUrgentChanges()) {
+      // An adopted replay or a migration may have changed the hashes.
+      interpreter.conversation().noteSaying();
+      noteShown();
+    }
+    var calls = interpreter.calls();
+    if (calls.hasMemos() && calls.answerTo(keyOfAMigrationsDoubt()) != null) {
+      state.getDoubtBuilder().setLasting(true);
+    }
+    if (calls.hasMemos() && calls.isWaived(keyOfAWaiver())) {
+      state.setReplyWaivers(state.getReplyWaivers() + 1).clearDoubt().setOrderWaived(true);
+    }
+    state.setHoldsRetryWaiver(
+        calls.hasMemos() && calls.isWaived(keyOfARetryWaiver(interpreter.start(), state)));
+    state.setEvents(Math.min(state.getEvents(), journal.length()));
+  }
+
+  /** The outside now knows all that the run has said. */
+  void noteShown() {
+    state.setSaid(interpreter.outputs().hash()).setRead(interpreter.inputs().reads());
+    state.setWaits(interpreter.conversation().anyListens() ? hashOfWaits() : 0);
+  }
+
+  /** Must follow each call, report and match, and precede each input. */
+  void catchUp() {
+    if (!isLive || state.getDoubt().getMarksCount() == 0) {
+      return;
+    }
+    var doubt = state.getDoubtBuilder();
+    int marks = doubt.getMarksCount();
+    for (int i = doubt.getMarksCount() - 1; i >= 0; i--) {
+      var mark = doubt.getMarks(i);
+      long reached = mark.getIncludesReads() ? saidAndRead() : interpreter.outputs().hash();
+      if (mark.getState() == reached
+          && (mark.getWaits() == 0 || mark.getWaits() == hashOfWaits())) {
+        doubt.removeMarks(i);
+      }
+    }
+    if (doubt.getMarksCount() < marks) {
+      // The outside has heard all this already, so a cut unsays it even before the next drain.
+      interpreter.conversation().noteSaying(doubt.getSaidAfter());
+      noteShown();
+      state.setEvents(journal.length());
+    }
+  }
+
+  /** All branches wait, and no input is left. */
+  void rest() {
+    state.clearOrderWaived();
+  }
+
+  void admitMessage(Branch branch, String mailbox, int number) {
+    if (isGuarding() && !repeatsAReply()) {
+      boolean isUnread = contains(state.getDoubt().getUnreadList(), mailbox, number);
+      refuseIf(isUnread || isInDoubt(), isUnread, branch, "a message to " + mailbox);
+    }
+  }
+
+  /**
+   * An answer belongs to its request, so that of a deed which this run has sent is never in doubt.
+   */
+  void admitPost(Branch branch, Intent deed) {
+    if (isGuarding() && !repeatsAReply()) {
+      boolean isOld = oldCalls.wasOut(deed.getCall());
+      refuseIf(isOld && isInDoubt(), false, branch, "the answer to " + Descriptions.subject(deed));
+    }
+  }
+
+  /**
+   * @param cameAt when the last of them was put, or null if that is unknown
+   */
+  void admitTuples(Branch branch, Wait.Matching match, @Nullable Position cameAt) {
+    if (!isGuarding() || repeatsAReply()) {
+      return;
+    }
+    var doubt = state.getDoubt();
+    boolean isData = isData(match);
+    boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
+    boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
+    if (readsAgain(match)
+        || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
+        || (isData && isOlder && match.onlyRead() != null)
+        || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
+      return;
+    }
+    boolean isUnread = isOlder && !isData && !match.hasExpired();
+    refuseIf(isUnread || isInDoubt(), isUnread, branch, "a tuple on " + match.subject());
+  }
+
+  /** Whether a retry makes this match before it has said anything, as the run before it did. */
+  boolean readsAgain(Wait.Matching match) {
+    return isData(match) && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut();
+  }
+
+  private boolean isData(Wait.Matching match) {
+    return !match.hasExpired() && state.getDoubt().getDataChannelsList().contains(match.subject());
+  }
+
+  /**
+   * Pauses the run, since nobody can tell whether this match's tuples came before a rival input.
+   */
+  void refuseUnknownOrder(Branch branch, Wait.Matching match) {
+    if (!isOff && !interpreter.ledger().isOnTrial() && !state.getOrderWaived()) {
+      throw Conflicts.overAnUnknownOrder(match.subject(), branch.location());
+    }
+  }
+
+  /** Returns the key of a memo that stands for the doubt among what the workflow owes. */
+  ByteString askForWaiver() {
+    interpreter.calls().updateMemo(keyOfAWaiver(), ByteString.EMPTY);
+    return keyOfAWaiver();
+  }
+
+  /** The key of a memo by which a migration puts all replies in doubt until the next waiver. */
+  public ByteString keyOfAMigrationsDoubt() {
+    return Keys.lasting(interpreter.start().getSecret(), "changed report", state.getReplyWaivers());
+  }
+
+  public ByteString keyOfAWaiver() {
+    return Keys.lasting(interpreter.start().getSecret(), "reply waiver", state.getReplyWaivers());
+  }
+
+  /** The key of the memo that stands for a {@link Review}'s pause among what the workflow owes. */
+  static ByteString keyOfARetryWaiver(Start start, ConversationStateOrBuilder state) {
+    return Keys.lasting(start.getSecret(), "retry waiver", state.getRetryWaivers());
+  }
+
+  private boolean isGuarding() {
+    if (isOff || interpreter.isReplaying() || interpreter.ledger().isOnTrial()) {
+      return false;
+    }
+    goLive();
+    catchUp();
+    return state.hasDoubt();
+  }
+
+  private boolean isInDoubt() {
+    return isBehind() || state.getDoubt().getReplyStatesCount() > 0;
+  }
+
+  /** Whether the run stands exactly where an earlier one got the next reply that was cut off. */
+  private boolean repeatsAReply() {
+    var states = state.getDoubt().getReplyStatesList();
+    if (states.isEmpty() || states.getFirst() != saidAndRead() || state.getDoubt().getLasting()) {
+      return false;
+    }
+    var rest = List.copyOf(states.subList(1, states.size()));
+    state.getDoubtBuilder().clearReplyStates().addAllReplyStates(rest);
+    return true;
+  }
+
+  private void refuseIf(boolean refuses, boolean isUnread, Branch branch, String reply) {
+    if (refuses) {
+      throw Conflicts.overAReply(reply, isUnread, branch.location());
+    }
+  }
+
+  /**
+   * A branch may pass a reply on to another, so the waits on private channels count too. Their
+   * numbers may shift in a retry, and are left out.
+   */
+  private long hashOfWaits() {
+    long sum = 0;
+    for (var branch : interpreter.tree().branches()) {
+      if (branch.waitingFor instanceof Wait.Matching match
+          && (match.blocking() || match.hasExpired())) {
+        for (var want : match.wants()) {
+          sum += Keys.mix(1, want.shared() || Mailroom.isMailbox(want) ? want.digest() : 0);
+        }
+      }
+    }
+    return sum;
+  }
+
+  private void cutSayings() {
+    long length = journal.length();
+    while (state.getSayingsCount() > 0 && state.getSayingsList().getLast().getEvents() > length) {
+      firstUnsaid = state.getSayingsList().getLast().getAfter();
+      state.removeSayings(state.getSayingsCount() - 1);
+    }
+    state.setMatchedUntil(Math.min(state.getMatchedUntil(), length));
+    if (firstUnsaid != null && length > 0) {
+      // That saying has also followed the matches that stay.
+      state.addSayingsBuilder().setEvents(length).setAfter(firstUnsaid);
+    }
+  }
+
+  private void noteCut(@Nullable RetryTerms terms) {
+
+    long said = interpreter.outputs().hash();
+    boolean unsays =
+        said != state.getSaid()
+            && (terms == null || !(terms.getAskedNobody() || terms.getWaived()));
+    boolean hadDoubt = state.hasDoubt();
+    boolean wasBehind = isInDoubt();
+    if (terms == null && (unsays || state.getWaits() != 0)) {
+      addMark(state.getSaid() + state.getRead(), true);
+    } else if (unsays) {
+      addMark(state.getSaid(), false);
+    }
+    if (terms == null && !cutReplies.isEmpty()) {
+      var later = List.copyOf(state.getDoubt().getReplyStatesList());
+      var doubt = state.getDoubtBuilder().clearReplyStates();
+      doubt.addAllReplyStates(cutReplies).addAllReplyStates(later);
+    }
+    if (terms != null) {
+      noteMessages(terms);
+    }
+    if (state.hasDoubt() || firstUnsaid != null) {
+      // Only a review says which channels are data. What an earlier one has said still holds.
+      boolean knowsData =
+          terms != null
+              && (terms.hasPosition() || (wasBehind && state.getDoubt().getKnowsDataChannels()));
+      var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
+      if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
+        doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels();
+      }
+      if (terms != null) {
+        var data = new LinkedHashSet<>(doubt.getDataChannelsList());
+        data.addAll(terms.getDataChannelsList());
+        doubt.clearDataChannels().addAllDataChannels(data);
+      }
+      if (terms != null && unsays) {
+        doubt.setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), terms.getPosition()));
+      }
+    }
+    noteShown();
+    catchUp();
+  }
+
+  private void noteMessages(RetryTerms terms) {
+    if (terms.getWaived()) {
+      state.clearDoubt().addAllDropped(terms.getMessagesList());
+      state.setRetryWaivers(state.getRetryWaivers() + 1);
+      return;
+    }
+    for (var range : terms.getMessagesList()) {
+      if (!state.getDoubt().getUnreadList().contains(range)) {
+        state.getDoubtBuilder().addUnread(range);
+      }
+    }
+  }
+
+  private void addMark(long reached, boolean includesReads) {
+    var doubt = state.getDoubtBuilder();
+    var mark = Doubt.Mark.newBuilder().setState(reached).setIncludesReads(includesReads);
+    var built = mark.setWaits(state.getWaits()).build();
+    if (doubt.getMarksCount() == Conversation.REMEMBERED) {
+      doubt.clearMarks().setLasting(true);
+    } else if (!doubt.getMarksList().contains(built)) {
+      doubt.addMarks(built);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.fermata.core.view;
+
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.View;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a lane asks all of the counter's voters for positions, or one voter as its proxy.
+ * A proxy combines the requests of many lanes. That costs a round trip, so it is used only while
+ * the counter is busy: each voter would otherwise get a packet for nearly every commit of the
+ * cluster. A lane sees how busy the counter is from the positions that it gets.
+ */
+final class ProxyChooser {
+  /** A proxy gets this many times the usual wait, before the lane asks all voters itself. */
+  private static final int PATIENCE_FACTOR = 4;
+
+  /** How much the latest wait counts in the moving average. */
+  private static final double WEIGHT = 0.05;
+
+  private final String self;
+  private final Loop loop;
+  private final ControlTimings timings;
+
+  private View view = View.getDefaultInstance();
+  private List<String> proxies = List.of();
+  private int turn;
+
+  private Position windowStart = Position.getDefaultInstance();
+  private long windowStartMillis;
+  private boolean counterIsBusy;
+  private double usualWaitMillis;
+
+  ProxyChooser(String self, int lane, Loop loop) {
+    this.self = self;
+    this.loop = loop;
+    this.timings = loop.timings().control();
+    this.turn = Groups.shardOf(self, Integer.MAX_VALUE) + lane; // Spreads lanes over the proxies.
+  }
+
+  /** The voter to ask, or null if the lane should ask them all. */
+  @Nullable String choose(View newest) {
+    if (!counterIsBusy) {
+      return null;
+    }
+    if (view != newest) {
+      view = newest;
+      proxies = proxiesIn(newest);
+    }
+    return current();
+  }
+
+  long patienceMillis() {
+    long patience =
+        Math.max(timings.minProxyPatienceMillis, (long) (PATIENCE_FACTOR * usualWaitMillis));
+    return Math.min(patience, timings.positionResendMillis);
+  }
+
+  /** Moves on to the next voter, unless an earlier request that was late has done so already. */
+  void onLate(String proxy) {
+    if (proxy.equals(current())) {
+      turn++;
+    }
+  }
+
+  /** Records a finished request: where the counter stood, and how long that took to learn. */
+  void onFinished(Position reached, long waitMillis) {
+    usualWaitMillis += WEIGHT * (Math.min(waitMillis, 2 * patienceMillis()) - usualWaitMillis);
+    long millis = loop.millis() - windowStartMillis;
+    if (millis < timings.counterRateMillis) {
+      return;
+    }
+    if (reached.getTerm() == windowStart.getTerm()) {
+      double perSecond = 1_000.0 * (reached.getCounter() - windowStart.getCounter()) / millis;
+      counterIsBusy = perSecond >= timings.busyCounterPerSecond;
+    }
+    windowStart = reached;
+    windowStartMillis = loop.millis();
+  }
+
+  private @Nullable String current() {
+    return proxies.isEmpty() ? null : proxies.get(Math.floorMod(turn, proxies.size()));
+  }
+
+  /** A voter uses no proxy. The control leader is none, since it has every node's heartbeats. */
+  private List<String> proxiesIn(View view) {
+    var control = view.getGroups(Groups.CONTROL);
+    if (control.getReplicasList().contains(self)) {
+      return List.of();
+    }
+    return control.getReplicasList().stream()
+        .filter(voter -> !voter.equals(control.getPreferredLeader()))
+        .filter(
+            voter ->
+                Views.node(view, voter)
+                    .filter(Views::isInService)
+                    .filter(node -> Views.isInPreferredZone(view, node))
+                    .isPresent())
+        .toList();
+  }
+}

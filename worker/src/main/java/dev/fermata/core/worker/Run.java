@@ -1,0 +1,728 @@
+package dev.fermata.core.worker;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Share;
+import dev.fermata.core.home.tables.Phase;
+import dev.fermata.core.sandbox.ExecutionHandle;
+import dev.fermata.core.sandbox.Supervision;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Blocked;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Ending;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Load;
+import dev.fermata.core.schema.Paused;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Progress;
+import dev.fermata.core.schema.RetryTerms;
+import dev.fermata.core.schema.Wake;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.worker.ClaimChecker.Purpose;
+import dev.fermata.core.workflow.Pause;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one workflow on one worker. Wakes come in through its {@link Inbox}. Each step gives them to
+ * the program, runs that until it pauses, and makes the one request that the pause asks for: a
+ * read, a check, a load or an append.
+ *
+ * <p>Invariant: no call is sent or cancelled, and no timer starts, before the workflow's claims are
+ * checked and the journal that led there is durable.
+ *
+ * <p>Invariant: it waits for at most one callback, made by {@link #then}, and the program does not
+ * run meanwhile. So what a check finds is about the claims that the execution still has.
+ */
+final class Run {
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+
+  /** After so many refused appends in a row, each further try waits a moment. */
+  private static final int MAX_HASTY_REFUSALS = 4;
+
+  /** Whether the run can take a step. */
+  private sealed interface State {
+    State READY = new Ready();
+    State STOPPED = new Stopped();
+
+    record Ready() implements State {}
+
+    record Awaiting(long sinceMillis) implements State {}
+
+    /** The worker has forgotten it, and late callbacks are ignored. This is final. */
+    record Stopped() implements State {}
+  }
+
+  /** Its place in the worker's queues. */
+  enum Scheduling {
+    UNQUEUED,
+    /** It has used up a time slice, so it will be queued behind the lane's other work. */
+    YIELDED,
+    QUEUED
+  }
+
+  final String id;
+  final Inbox inbox = new Inbox();
+  final RunPermit permit = new RunPermit();
+  final Share share;
+  final Supervision supervision;
+  final RunMemory memory;
+  final ClaimChecker checker;
+  final ConflictRetry conflictRetry;
+
+  final RunList.Link asActive = new RunList.Link(this);
+  final RunList.Link asUnparked = new RunList.Link(this);
+  final RunList.Link asIdle = new RunList.Link(this);
+  Scheduling scheduling = Scheduling.UNQUEUED;
+
+  /** The worker asks it to append its progress as soon as every branch waits. */
+  boolean parkNow;
+
+  /** When it was last let in, or last stopped being idle. */
+  long activeSince;
+
+  /** Whether it has appended since then. */
+  boolean hasProgressed;
+
+  final Worker worker;
+  final HomeLink home;
+  final Retrial retrial = new Retrial();
+
+  private final RunLoader loader = new RunLoader(this);
+  final SpaceReads spaceReads;
+  private final Wall wall;
+
+  private State state = State.READY;
+  private @Nullable ExecutionHandle execution;
+
+  private @Nullable Reviewer reviewer;
+
+  /** The journal and memos of an append that waits for its grants. Its execution is drained. */
+  private @Nullable Progress heldAtTheWall;
+
+  private int refusalsInARow;
+
+  /** Whether a watch has fired since the last check, so that a claim may be false. */
+  private boolean mustRecheck;
+
+  /** Whether the program has had a wake since the last append. */
+  private boolean woken;
+
+  private boolean isBlockedInAReview;
+
+  /**
+   * After a review has let it go on with false claims: how many more appends may pass before the
+   * next review. Otherwise -1. Without those reviews it would tell the outside values that are
+   * known to be stale.
+   */
+  long appendsUntilAReview = -1;
+
+  /** Cancels the last snapshot read or load, which would keep the run on the heap. */
+  Runnable cancelRequest = () -> {};
+
+  @Nullable ChildAnnouncer announcer;
+
+  Run(String id, Worker worker) {
+    this.id = id;
+    this.worker = worker;
+    share = worker.scheduler.share(Namespace.of(id));
+    supervision = worker.supervisor.supervise(id);
+    memory = new RunMemory(supervision);
+    home = new HomeLink(id, worker);
+    checker = new ClaimChecker(worker.snapshots, worker.router, worker.loop);
+    conflictRetry = new ConflictRetry(id, worker.loop, worker.router);
+    spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
+    wall = new Wall(this);
+  }
+
+  void stop() {
+    state = State.STOPPED;
+    home.abandon();
+    permit.close();
+    conflictRetry.leave();
+    spaceReads.stop();
+    checker.stop();
+    cancelRequest.run();
+    drop();
+  }
+
+  /** About the most memory that the run may hold while it is not idle. */
+  long activeBytes() {
+    boolean hasNothing = execution == null && permit.isQueuedAsLarge();
+    return inbox.bytes() + (hasNothing ? 0 : Math.max(memory.expectedBytes, memory.heldBytes()));
+  }
+
+  /** Whether it has waited since this time for an answer from a shard or from the control group. */
+  boolean isStalledSince(long millis) {
+    return state instanceof State.Awaiting(long since)
+        && since <= millis
+        && !permit.isQueuedAsLarge();
+  }
+
+  /** Whether it waits in a shard's queue of contenders, or has its turn there. */
+  boolean isContending() {
+    return conflictRetry.hasTurn();
+  }
+
+  /** Whether the home has refused an append, and also the next. */
+  boolean keepsBeingRefused() {
+    return refusalsInARow > 1;
+  }
+
+  /** Whether dropping it now would free little, or would waste an append. */
+  boolean isWorthKeeping() {
+    return home.appendingBytes() > 0 || permit.isQueuedAsLarge();
+  }
+
+  /** What must be remembered to run the workflow again. */
+  ActiveRuns.Waiting asWaiting() {
+    return new ActiveRuns.Waiting(
+        id,
+        inbox.newest().getRevision(),
+        inbox.takeReadAgain() || mustRecheck,
+        activeBytes(),
+        permit.tenancy());
+  }
+
+  /**
+   * @param betweenOtherWork whether the worker takes it from its queue of yielded runs
+   */
+  void advance(boolean betweenOtherWork) {
+    scheduling = Scheduling.UNQUEUED;
+    if (state instanceof State.Ready) {
+      guarded(() -> step(betweenOtherWork));
+    }
+  }
+
+  List<Claim> claims() {
+    return execution == null ? List.of() : execution.claims();
+  }
+
+  void drop() {
+    heldAtTheWall = null;
+    endReview();
+    if (execution != null) {
+      execution.close();
+      execution = null;
+    }
+  }
+
+  void endReview() {
+    if (reviewer != null) {
+      reviewer.close();
+      reviewer = null;
+    }
+  }
+
+  private void step(boolean betweenOtherWork) {
+    var wake = inbox.newest();
+    if (home.meetsConflict(wake)) {
+      conflictRetry.met(wake.getConflict());
+    }
+    if (execution == null && isSetAside(wake)) {
+      permit.release();
+      worker.markIdle(this);
+    } else if (execution == null && home.revision() == 0 && inbox.first().hasStart()) {
+      loader.begin(inbox.first());
+    } else if (execution == null || wake.getRevision() > home.revision()) {
+      loader.load(Load.newBuilder());
+    } else if (home.phase() instanceof Phase.Committing) {
+      worker.markIdle(this);
+    } else if (reviewer != null) {
+      reviewer.step();
+    } else {
+      feed(execution);
+      proceed(execution, betweenOtherWork);
+    }
+  }
+
+  /** Whether a review has left it with no execution, and nothing has happened since. */
+  private boolean isSetAside(Wake wake) {
+    woken |= home.phase() instanceof Phase.Parked && inbox.takeWoken();
+    return wake.getRevision() <= home.revision()
+        && (home.phase() instanceof Phase.Committing
+            || (home.phase() instanceof Phase.Parked && !woken && isBlockedInAReview));
+  }
+
+  void opened(ExecutionHandle loaded) {
+    execution = loaded;
+    isBlockedInAReview = false;
+  }
+
+  private void feed(ExecutionHandle execution) {
+    woken |= inbox.takeWoken();
+    for (var answer : inbox.takeAnswers()) {
+      memory.givenBytes += answer.getBody().size();
+      // Only a parked run can be evicted.
+      parkNow |= Flows.isLarge(answer.getBody().size());
+      home.pending.saw(answer);
+      execution.answer(answer);
+    }
+    if (inbox.takeReadAgain()) {
+      mustRecheck = true;
+      retrial.watchFired();
+      execution.readAgain();
+    }
+  }
+
+  private void proceed(ExecutionHandle execution, boolean betweenOtherWork) {
+    invariant(home.phase().isOpen(), "%s runs on after its last append", id);
+    if (home.phase() instanceof Phase.Parked && !woken) {
+      permit.release();
+      worker.markIdle(this);
+      return;
+    }
+    if (worker.givesWay(this)) {
+      return;
+    }
+    if (!betweenOtherWork && supervision.isLikelyToOverrun()) {
+      yieldLane();
+      return;
+    }
+    if (!execution.isReady()) {
+      if (supervision.needsSecondTry()) {
+        permit.release();
+      }
+      Consumer<Boolean> ready = then(_ -> onPrepared(execution));
+      execution.prepare(worker.loop.wallMillis(), () -> ready.accept(true));
+      return;
+    }
+    var pause = execution.run(worker.loop.wallMillis());
+    if (ComparisonCost.isTooHigh(execution, pause)) {
+      giveUpUnlessStale(Endings.TOO_COSTLY);
+      return;
+    }
+    switch (pause) {
+      case Pause.Preempted() -> yieldLane();
+      case Pause.Reading(var finds) when wall.isCrossedByReads(finds) ->
+          wall.pass(() -> read(execution, finds, betweenOtherWork));
+      case Pause.Reading(var finds) -> read(execution, finds, betweenOtherWork);
+      case Pause.Yielded() -> {
+        markYielded();
+        checkAndAppend(execution, false, Append.newBuilder());
+      }
+      case Pause.Waiting(var blockedOn) -> await(execution, blockedOn);
+      case Pause.Rewinding(long event) -> rewindTo(execution, event, null);
+      case Pause.Ruled _ -> throw new IllegalStateException("only a review rules");
+      case Pause.Returned returned -> new Finish(this, worker, execution).returned(returned);
+      case Pause.Aborted(var ending) -> new Finish(this, worker, execution).aborted(ending);
+    }
+  }
+
+  /** A sandbox may have returned a large checkpoint, which is charged before it is appended. */
+  private void onPrepared(ExecutionHandle execution) {
+    memory.loadingBytes = 0;
+    worker.stepped(this);
+    if (!(state instanceof State.Stopped)) {
+      loader.skippingDamage(() -> proceed(execution, false));
+    }
+  }
+
+  private void markYielded() {
+    if (scheduling == Scheduling.UNQUEUED) {
+      scheduling = Scheduling.YIELDED;
+    }
+  }
+
+  void yieldLane() {
+    markYielded();
+    worker.schedule(this);
+  }
+
+  private void read(ExecutionHandle execution, List<Find> finds, boolean betweenOtherWork) {
+    var find = finds.getFirst();
+    if (find.hasSnapshot()) {
+      permit.release(); // An old snapshot may take long to read.
+      Runnable tooOld = () -> verify(execution, () -> giveUp(Endings.SNAPSHOT_TOO_OLD));
+      cancelRequest =
+          worker.snapshots.find(
+              find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
+      return;
+    }
+    if (find.getPeek()) {
+      Runnable tooCostly = () -> giveUpUnlessStale(Endings.TOO_COSTLY);
+      spaceReads.peek(
+          find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooCostly)));
+      return;
+    }
+    if (retrial.readsAtPosition()) {
+      Consumer<Found> give = page -> give(execution, retrial.found(page));
+      cancelRequest =
+          worker.snapshots.find(
+              retrial.atPosition(find),
+              then(found -> found.ifPresentOrElse(give, retrial::leavePosition)));
+      return;
+    }
+    retrial.readElsewhere();
+    var speculative = spaceReads.guess(find);
+    if (speculative == null) {
+      spaceReads.ask(finds, then(pages -> pages.forEach(page -> give(execution, page))));
+    } else {
+      give(execution, speculative);
+      proceed(execution, betweenOtherWork);
+    }
+  }
+
+  void readForAReview(List<Find> finds, Consumer<List<Found>> give) {
+    Runnable read = () -> spaceReads.ask(finds, then(give));
+    if (wall.isCrossedByReads(finds)) {
+      wall.pass(read);
+    } else {
+      read.run();
+    }
+  }
+
+  /** Sets the workflow aside until a match of its review can go on. It is then loaded again. */
+  void park(Progress progress, Blocked.Builder blocked) {
+    drop();
+    isBlockedInAReview = true;
+    append(Append.newBuilder().setProgress(progress).setParked(true).setBlocked(blocked));
+  }
+
+  private void give(ExecutionHandle execution, Found found) {
+    memory.givenBytes += found.getSerializedSize();
+    execution.found(found);
+  }
+
+  private void await(ExecutionHandle execution, List<Claim> blockedOn) {
+    if (!blockedOn.isEmpty()) {
+      var blocked = Blocked.newBuilder().addAllUntil(blockedOn).addAllClaims(execution.claims());
+      boolean recheck = mustRecheck && blocked.getClaimsCount() > 0;
+      checkAndAppend(execution, recheck, Append.newBuilder().setParked(true).setBlocked(blocked));
+    } else if (parkNow || execution.mustAppend() || conflictRetry.hasTurn()) {
+      int flow = Flows.of(execution.claims());
+      checkAndAppend(execution, false, Append.newBuilder().setParked(true).setFlow(flow));
+    } else {
+      conflictRetry.leave();
+      permit.release();
+      worker.parkLater(this);
+    }
+  }
+
+  private void checkAndAppend(ExecutionHandle execution, boolean always, Append.Builder how) {
+    Reviewer.Next append =
+        (_, claims) -> {
+          if (how.hasBlocked() && !claims.isEmpty()) {
+            how.getBlockedBuilder()
+                .clearClaims()
+                .addAllClaims(claims); // They may be those of a replay.
+          }
+          if (how.getParked()) {
+            conflictRetry.leave();
+          }
+          append(how.setProgress(execution.drain()));
+        };
+    // A reservation's guess makes no claim until its ticket is granted.
+    boolean hasGuessed = spaceReads.hasUncheckedSpeculation() && !execution.claims().isEmpty();
+    boolean speaks = how.getParked() || !execution.onlyStartsTimers();
+    boolean isDueForAReview = speaks && appendsUntilAReview >= 0 && appendsUntilAReview-- == 0;
+    if (always || execution.needsCheck() || hasGuessed || isDueForAReview) {
+      boolean forTimers = !always && !hasGuessed && execution.onlyStartsTimers();
+      var forEffect = execution.checkNeedsPosition() ? Purpose.DATED_EFFECT : Purpose.EFFECT;
+      check(execution, forTimers ? Purpose.TIMERS : forEffect, append);
+    } else {
+      append.goOn(Position.getDefaultInstance(), List.of());
+    }
+  }
+
+  void verify(ExecutionHandle execution, Runnable ifTrue) {
+    check(execution, Purpose.EFFECT, (_, _) -> ifTrue.run());
+  }
+
+  /** Checks every claim against one snapshot, and rewinds if any is false. */
+  void check(ExecutionHandle execution, Purpose purpose, Reviewer.Next next) {
+    var claims = execution.claims();
+    Consumer<Position> ifTrue =
+        position -> {
+          execution.checked(position);
+          next.goOn(position, claims);
+        };
+    check(claims, purpose, ifTrue, stale -> rewind(execution, stale, purpose, next));
+  }
+
+  void check(
+      List<Claim> claims,
+      Purpose purpose,
+      Consumer<Position> ifTrue,
+      Consumer<List<Claim>> ifStale) {
+    Consumer<ClaimChecker.Finding> judge =
+        finding -> {
+          switch (finding) {
+            case ClaimChecker.AreTrue(var position) -> {
+              mustRecheck = false;
+              spaceReads.confirmed();
+              ifTrue.accept(position);
+            }
+            case ClaimChecker.WereTrue() -> ifTrue.accept(Position.getDefaultInstance());
+            case ClaimChecker.Stale(var stale) -> {
+              mustRecheck = false;
+              if (conflictRetry.checkFailed()) {
+                getATurn(claims, stale, ifStale);
+              } else {
+                ifStale.accept(stale);
+              }
+            }
+            case ClaimChecker.TooCostly() -> giveUpUnlessStale(Endings.TOO_COSTLY);
+          }
+        };
+    Runnable check = () -> checker.check(purpose, claims, then(judge));
+    if (wall.isCrossedByCheck(claims)) {
+      wall.pass(check);
+    } else {
+      check.run();
+    }
+  }
+
+  /** Gets a turn on a shard where claims keep turning false, and only then reads again. */
+  private void getATurn(List<Claim> claims, List<Claim> stale, Consumer<List<Claim>> rewind) {
+    int shard = worker.router.shardOf(stale.getFirst().getPattern().getChannel().getKey());
+    var parts = conflictRetry.parts(claims, List.of());
+    var contested = parts.stream().filter(it -> it.getShard() == shard).findFirst().orElseThrow();
+    permit.release();
+    conflictRetry.queue(
+        TurnPart.of(contested, stale),
+        then(more -> rewind.accept(Stream.concat(stale.stream(), more.stream()).toList())));
+  }
+
+  /** Handles the false claims of a run that has ended. */
+  void rewind(ExecutionHandle from, List<Claim> stale) {
+    rewind(from, stale, Purpose.EFFECT, Reviewer.Next.NOTHING);
+  }
+
+  /**
+   * Has the run reviewed, or retries it at once if nothing has been said or heard since the first
+   * false match. A wrong speculative read is not counted as a rewind, since the workflow never
+   * really observed that state.
+   */
+  private void rewind(
+      ExecutionHandle from, List<Claim> stale, Purpose purpose, Reviewer.Next next) {
+    long event = from.firstEventBehind(stale);
+    var terms = RetryTerms.newBuilder();
+    stale.stream()
+        .map(it -> Namespace.localName(it.getPattern().getChannel().getName()))
+        .distinct()
+        .forEach(terms::addDataChannels);
+    if (spaceReads.refuted(stale)) {
+      rewindTo(from, event, terms.build());
+    } else if (event >= from.reviewBefore()) {
+      retry(from, event, stale, terms.build());
+    } else {
+      reviewer = new Reviewer(this, from, from.unsent(), stale, purpose, next);
+      reviewer.begin();
+    }
+  }
+
+  void retry(ExecutionHandle from, long event, List<Claim> stale, RetryTerms terms) {
+    home.pending.rewound(event, stale);
+    checker.rewound();
+    rewindTo(from, event, terms);
+  }
+
+  /**
+   * @param terms null if no review has allowed the cut
+   */
+  private void rewindTo(ExecutionHandle from, long event, @Nullable RetryTerms terms) {
+    checker.forgetView();
+    retrial.rewound(event);
+    conflictRetry.takeConflict();
+    var drained = heldAtTheWall;
+    execution = drained == null ? from.rewind(event, terms) : null;
+    if (execution == null) {
+      from.close();
+      loader.loadUntil(event, drained == null ? from.unsent() : drained, terms);
+    } else {
+      worker.schedule(this);
+    }
+  }
+
+  /** Pauses the workflow until an operator acts. The append need have no progress. */
+  void pause(Append.Builder append, String reason, String detail) {
+    conflictRetry.leave();
+    append(append.setPaused(Paused.newBuilder().setReason(reason).setDetail(detail)));
+  }
+
+  void append(Append.Builder builder) {
+    var append = builder.build();
+    if (wall.isCrossedBy(append)) {
+      heldAtTheWall = append.hasProgress() ? Reviewer.withoutEffects(append.getProgress()) : null;
+      wall.pass(() -> send(append));
+    } else {
+      send(append);
+    }
+  }
+
+  private void send(Append append) {
+    heldAtTheWall = null;
+    var pieces = AppendPieces.of(append);
+    if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
+      giveUpUnlessStale(Endings.TOO_LARGE);
+      return;
+    }
+    parkNow = false;
+    appendInOrder(pieces);
+  }
+
+  private void appendInOrder(List<Append> pieces) {
+    woken = false;
+    worker.appending(this);
+    home.append(pieces.getFirst(), then(accepted -> onAppended(accepted, pieces)));
+  }
+
+  private void onAppended(boolean accepted, List<Append> pieces) {
+    if (!accepted) {
+      drop();
+      if (++refusalsInARow > MAX_HASTY_REFUSALS) {
+        // After a split, the home's order to drop this run may go to another lane.
+        continueAfterAPause();
+      }
+      return;
+    }
+    memory.expectedBytes = 0;
+    refusalsInARow = 0;
+    retrial.appended();
+    if (pieces.size() > 1) {
+      appendInOrder(pieces.subList(1, pieces.size()));
+    } else if (home.phase() instanceof Phase.Held || home.phase() instanceof Phase.Ended) {
+      worker.forget(this);
+    } else {
+      // Not before the last piece, or it could be made to give way after each first one.
+      hasProgressed = true;
+    }
+  }
+
+  void continueAfterAPause() {
+    Consumer<Boolean> later = then(_ -> {});
+    worker.loop.after(worker.loop.timings().rpc().retryPauseMillis, () -> later.accept(true));
+  }
+
+  /**
+   * Marks the run busy, and returns a callback that runs the action and then schedules the run
+   * again.
+   */
+  <T> Consumer<T> then(Consumer<T> action) {
+    if (state instanceof State.Ready) {
+      state = new State.Awaiting(worker.loop.millis());
+    }
+    return value -> {
+      if (state instanceof State.Stopped) {
+        return;
+      }
+      state = State.READY;
+      guarded(() -> action.accept(value));
+      if (state instanceof State.Ready) {
+        worker.schedule(this);
+      }
+    };
+  }
+
+  /**
+   * Runs a step and handles its failures. An interpreter bug stops the workflow, so that it cannot
+   * crash one worker after another.
+   */
+  private void guarded(Runnable step) {
+    try {
+      share.charge(step);
+    } catch (ExecutionHandle.Lost _) {
+      drop();
+      worker.schedule(this);
+    } catch (ExecutionHandle.Runaway runaway) {
+      if (supervision.isBuiltIn()) {
+        giveUpUnlessStale(Endings.TOO_COSTLY);
+      } else {
+        unlessStale(
+            () -> {
+              supervision.pausedAsRunaway();
+              pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
+            });
+      }
+    } catch (RuntimeException e) {
+      LOG.error("{}: the interpreter failed", id, e);
+      giveUp(Endings.ofBug(e));
+    }
+    worker.stepped(this);
+  }
+
+  private void giveUpUnlessStale(Ending ending) {
+    unlessStale(() -> giveUp(ending));
+  }
+
+  /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
+  void unlessStale(Runnable stop) {
+    unlessStale(stop, this::retry);
+  }
+
+  /** The same at a missing grant. The execution is sound there, so it can be reviewed. */
+  void unlessStaleAtTheWall(Runnable stop) {
+    boolean stopsAReview = reviewer != null;
+    unlessStale(
+        stop,
+        (stopped, stale) -> {
+          if (stopsAReview || stopped.firstEventBehind(stale) >= stopped.reviewBefore()) {
+            retry(stopped, stale);
+            return;
+          }
+          var unsent = heldAtTheWall == null ? stopped.unsent() : heldAtTheWall;
+          reviewer =
+              new Reviewer(this, stopped, unsent, stale, Purpose.EFFECT, (_, _) -> stop.run());
+          reviewer.begin();
+        });
+  }
+
+  private void unlessStale(Runnable stop, BiConsumer<ExecutionHandle, List<Claim>> ifStale) {
+    endReview();
+    var stopped = execution;
+    if (stopped == null || retrial.isAtOnePosition()) {
+      stop.run();
+      return;
+    }
+    conflictRetry.leave();
+    var claims = stopped.claims();
+    Runnable retryUnchecked = () -> retry(stopped, List.of());
+    if (!stopped.knowsAllClaims()
+        || ComparisonCost.of(claims, List.of()) > ComparisonCost.MAX_COMPARISONS) {
+      retryUnchecked.run();
+    } else if (claims.isEmpty()) {
+      stop.run();
+    } else {
+      Consumer<ClaimChecker.Finding> judge =
+          finding -> {
+            switch (finding) {
+              case ClaimChecker.AreTrue _, ClaimChecker.WereTrue _ -> stop.run();
+              case ClaimChecker.Stale(var stale) -> ifStale.accept(stopped, stale);
+              case ClaimChecker.TooCostly _ -> retryUnchecked.run();
+            }
+          };
+      checker.check(Purpose.EFFECT, claims, then(judge));
+    }
+  }
+
+  /** Starts from the home's history, since the execution may be broken, or drained in vain. */
+  private void retry(ExecutionHandle stopped, List<Claim> stale) {
+    checker.forgetView();
+    if (stale.isEmpty()) {
+      home.pending.rewound();
+    } else if (!spaceReads.refuted(stale)) {
+      home.pending.rewound(stopped.firstEventBehind(stale), stale);
+    }
+    conflictRetry.takeConflict();
+    retrial.begin(stopped.firstEventBehind(stopped.claims()));
+    loader.load(Load.newBuilder());
+  }
+
+  /** Aborts the workflow, or pauses it if its type asks for that. */
+  void giveUp(Ending ending) {
+    if (supervision.pausesOnFailure()) {
+      pause(Append.newBuilder(), ending.getReason(), ending.getDetail());
+      return;
+    }
+    conflictRetry.leave();
+    append(Append.newBuilder().setEnding(ending));
+  }
+}
