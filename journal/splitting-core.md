@@ -30,3 +30,7 @@ It does not rewrite the table of modules in `ARCHITECTURE.md`, or the comments o
 - I first meant to let the compiler's errors drive the changes of visibility, in a loop. An error names the use and not the declaration, and overloads make the way back a guess. Asking the compiler before the move needs one pass.
 - `Home` seemed to need no move. Without one, `home.children` and `home.leader` form a cycle. It now goes to `home.machine`, with the two static methods that it called in the leader's classes.
 - The linter passed before the split and failed in seven places after it, with no line changed. NullAway knows generated code by an annotation that a JAR does not keep, so in another module it took `equals(null)` on a protobuf message for a mistake. The script names the schema's package as unannotated. That also applies to the modules above `core`, where passing null to a setter of the schema is then no longer reported. It still throws at once.
+
+## The run
+
+The script ran in 72 seconds on the finished work of the rewinds, with no new line in `moves.tsv`. It made 60 classes and 291 members public, and its result passed the linter. Two tests failed. `Replay`, which was new, used a static method of `MigrationCheck`, and so closed a cycle between two packages: the script looks only for references that point to a higher module. That method is now `CallTerms.of`. `StoredNamesTest` listed the interpreter's classes as a folder, and now finds them in a JAR too.

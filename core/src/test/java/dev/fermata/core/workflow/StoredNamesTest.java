@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Flow;
-import java.io.File;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,13 +81,23 @@ class StoredNamesTest {
   }
 
   private void findTheInterpretersClasses() throws Exception {
-    var root =
+    var location =
         Path.of(Interpreter.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    if (Files.isDirectory(location)) {
+      findClassesUnder(location);
+    } else {
+      try (var jar = FileSystems.newFileSystem(location)) {
+        findClassesUnder(jar.getPath("/"));
+      }
+    }
+  }
+
+  private void findClassesUnder(Path root) throws Exception {
     var folder = root.resolve(Interpreter.class.getPackageName().replace('.', '/'));
     try (var files = Files.walk(folder)) {
       for (var file : files.map(it -> root.relativize(it).toString()).toList()) {
         if (file.endsWith(".class")) {
-          var name = file.replace(".class", "").replace(File.separatorChar, '.');
+          var name = file.replace(".class", "").replace(root.getFileSystem().getSeparator(), ".");
           interpreters.add(Class.forName(name, false, Interpreter.class.getClassLoader()));
         }
       }

@@ -7,7 +7,7 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.format.EventParts;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
-import dev.fermata.core.workflow.trial.MigrationCheck;
+import dev.fermata.core.workflow.format.CallTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -195,7 +195,7 @@ final class Replay {
   private void note(Branch branch, Event next) {
     said = Keys.mix(said, interpreter.outputs().hash());
     if (branch.waitingFor instanceof Wait.Calling(var call, _)) {
-      said = Keys.mix(said, Keys.hash(MigrationCheck.termsOf(call).toByteString()));
+      said = Keys.mix(said, Keys.hash(CallTerms.of(call).toByteString()));
     }
     if (departedAt != Long.MAX_VALUE) {
       noteDeparted(branch, next);

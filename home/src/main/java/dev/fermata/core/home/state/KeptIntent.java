@@ -2,7 +2,7 @@ package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Intent;
-import dev.fermata.core.workflow.trial.MigrationCheck;
+import dev.fermata.core.workflow.format.CallTerms;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ abstract sealed class KeptIntent permits Delivery {
   }
 
   Intent terms() {
-    return MigrationCheck.termsOf(intent);
+    return CallTerms.of(intent);
   }
 
   String businessKey() {

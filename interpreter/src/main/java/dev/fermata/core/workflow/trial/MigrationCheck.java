@@ -22,6 +22,7 @@ import dev.fermata.core.workflow.BusinessKeys;
 import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Descriptions;
 import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.format.CallTerms;
 import dev.fermata.core.workflow.Ledger;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
@@ -94,20 +95,6 @@ public final class MigrationCheck {
         : check.check(check.businessKeys.addedTo(question.getHistory()));
   }
 
-  /** Returns the call's key, and what it asks of the cluster that the key does not cover. */
-  public static Intent termsOf(Intent call) {
-    var terms = Intent.newBuilder().setCall(call.getCall()).setKind(call.getKind());
-    terms.setTimeoutMillis(call.getTimeoutMillis()).setOnCancel(call.getOnCancel());
-    var http = call.getHttp();
-    if (http.getAcceptedIsAnswer() || http.getReadsHeaders()) {
-      terms
-          .getHttpBuilder()
-          .setAcceptedIsAnswer(http.getAcceptedIsAnswer())
-          .setReadsHeaders(http.getReadsHeaders());
-    }
-    return (call.hasRetry() ? terms.setRetry(call.getRetry()) : terms).build();
-  }
-
   /** Runs the old program as far as {@link #check} runs the new one, unless it is a runaway. */
   private MigrationBaseline baseline() {
     var history = question.getHistory();
@@ -126,7 +113,7 @@ public final class MigrationCheck {
       pause = runBeyond(execution, pause, _ -> {});
       unmade(execution, history).forEach(call -> baseline.addCutOff(call.getCall()));
     }
-    execution.branches().awaitedCalls().forEach(call -> baseline.addTerms(termsOf(call)));
+    execution.branches().awaitedCalls().forEach(call -> baseline.addTerms(CallTerms.of(call)));
     terms.addTo(baseline);
     asked.addTo(baseline);
     businessKeys.addTo(baseline, program, execution.notes());
@@ -274,7 +261,7 @@ public final class MigrationCheck {
     asked.giveUp(missing, verdict);
     asked.guardLaterReplies(verdict);
     verdict.addAllDroppedCalls(repeatedCalls);
-    withNewTerms.forEach(call -> verdict.addNewTerms(termsOf(call)));
+    withNewTerms.forEach(call -> verdict.addNewTerms(CallTerms.of(call)));
     verdict.addAllFacts(businessKeys.missingFrom(question.getHistory()));
     var known = keysOf(history);
     Stream.concat(progress.getFactsList().stream(), beyond.getFactsList().stream())
@@ -440,7 +427,7 @@ public final class MigrationCheck {
     question.getFacts().getCallsList().forEach(call -> known.put(call.getCall(), call));
     var unchanged = Set.copyOf(question.getBaseline().getTermsList());
     return execution.branches().awaitedCalls().stream()
-        .filter(it -> !unchanged.contains(termsOf(it)))
+        .filter(it -> !unchanged.contains(CallTerms.of(it)))
         .filter(it -> known.containsKey(it.getCall()) && !hasTermsOf(it, known.get(it.getCall())))
         .toList();
   }
@@ -448,8 +435,8 @@ public final class MigrationCheck {
   /** After a 202 the home no longer knows whether headers are read, and a reply has none. */
   private static boolean hasTermsOf(Intent call, OpenCall made) {
     return made.getAccepted()
-        ? termsOf(withoutHeaders(call)).equals(termsOf(withoutHeaders(made.getTerms())))
-        : termsOf(call).equals(made.getTerms());
+        ? CallTerms.of(withoutHeaders(call)).equals(CallTerms.of(withoutHeaders(made.getTerms())))
+        : CallTerms.of(call).equals(made.getTerms());
   }
 
   private static Intent withoutHeaders(Intent call) {
