@@ -118,6 +118,7 @@ class OpenApiIT {
     ask(404, "POST /v1/admin/answers/{id}", "described?key=none", "{}");
     ask(200, "GET /v1/workflows", "?state=running&since=2020-01-01T00:00:00Z");
     ask(200, "POST /v1/replies/{token}", token, "{'ref': 'boss', 'approved': true}");
+    ask(200, "POST /v1/replies", "", "{'replies': [{'token': 'none', 'body': {}}]}");
     ask(200, "GET /v1/workflows/{id}", "described?wait=30s");
     ask(404, "GET /v1/workflows/{id}", "undescribed");
     ask(200, "GET /v1/inspections/{id}", "described");

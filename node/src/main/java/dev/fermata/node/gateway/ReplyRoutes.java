@@ -21,13 +21,20 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The route by which services answer calls. Its reply token is all that a service needs. */
+/** The routes by which services answer calls. A reply token is all that a service needs. */
 record ReplyRoutes(ClientService clientService) {
   private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
   private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
 
   List<Route> routes() {
-    return List.of(new Route(NEUTRAL, ANYONE, POST, "/v1/replies/{token}", this::reply));
+    return List.of(
+        new Route(NEUTRAL, ANYONE, POST, "/v1/replies/{token}", this::reply),
+        new Route(NEUTRAL, ANYONE, POST, "/v1/replies", this::replyToMany));
+  }
+
+  private void replyToMany(Exchange exchange) {
+    ReplyBatch.post(
+        exchange, (it, then) -> clientService.reply(it.token(), it.status(), it.body(), then));
   }
 
   private void reply(Exchange exchange) {

@@ -38,6 +38,11 @@ record Route(
   }
 
   boolean isReply() {
+    return template.startsWith("/v1/replies");
+  }
+
+  /** Whether a 200 proves that the sender has a reply token. That to many replies does not. */
+  boolean provesAReplyToken() {
     return template.startsWith("/v1/replies/");
   }
 

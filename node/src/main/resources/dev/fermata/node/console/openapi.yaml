@@ -304,6 +304,54 @@ paths:
                   repeat: { type: boolean }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/replies:
+    x-scope: neutral
+    post:
+      operationId: replyToMany
+      summary: Answer many calls
+      description: Each reply is recorded or refused by itself, as if it had been posted alone. Send those again whose status is 429 or 503.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [replies]
+              additionalProperties: false
+              properties:
+                replies:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [token]
+                    additionalProperties: false
+                    properties:
+                      token: { type: string }
+                      status: { type: integer, minimum: 200, maximum: 599, default: 200 }
+                      body: { description: The answer. }
+                      text: { type: string, description: 'In place of `body`, an answer that is not JSON.' }
+      responses:
+        '200':
+          description: One result for each reply, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [status]
+                      properties:
+                        status: { type: integer, description: What the reply would have got alone. }
+                        repeat: { type: boolean }
+                        detail: { type: string }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/placement:
     x-scope: namespace
     get:
