@@ -5,6 +5,9 @@ import java.util.HexFormat;
 
 /** The order of positions, and their text, which sorts the same way. */
 public final class SerialOrder {
+  /** For an input that got no position. It follows every commit, so that input passes no tuple. */
+  public static final Position UNKNOWN = Position.newBuilder().setTerm(-1).build();
+
   private static final HexFormat HEX = HexFormat.of();
   private static final int DIGITS = 16;
 

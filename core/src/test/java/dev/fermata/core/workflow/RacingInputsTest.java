@@ -100,6 +100,17 @@ class RacingInputsTest {
   }
 
   @Test
+  void aMessageWithAPositionGoesByThatAlone() {
+    space.with("a", 1, 1);
+    start("racesBesideASleep");
+    sendYes(at(4));
+    fireTheTimer();
+    space.with("b", 1, 1).putAt = at(3);
+
+    assertThat(run.result()).isEqualTo("\"tuple\"");
+  }
+
+  @Test
   void aRewindKeepsNoTupleAheadOfAMessageThatWasOnItsWay() {
     space.with("a", 1, 1);
     start("racesBesideASleep");
@@ -131,8 +142,12 @@ class RacingInputsTest {
   }
 
   private void sendYes() {
+    sendYes(at(2));
+  }
+
+  private void sendYes(Position cameAt) {
     var message = Answer.newBuilder().setCall(Mail.keyOf(ByteString.EMPTY, "replies", "1"));
-    message.setCameAt(at(2)).getEnvelopeBuilder().setMailbox("replies").setId("1");
+    message.setCameAt(cameAt).getEnvelopeBuilder().setMailbox("replies").setId("1");
     run.deliver(message.setBody(ByteString.copyFromUtf8("{\"text\":\"yes\"}")).build());
   }
 

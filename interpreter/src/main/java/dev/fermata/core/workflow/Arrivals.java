@@ -95,16 +95,21 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     return (Wait.Matching) Objects.requireNonNull(reader.waitingFor);
   }
 
-  /** An input whose position is not known has still come before those that were recorded later. */
+  /**
+   * An input whose position is not known has still come before those that were recorded later. One
+   * with a position goes by that alone, since a message may be recorded long after it got its own.
+   */
   private boolean cameBefore(Answer input, Position tuple) {
+    if (input.hasCameAt() && !input.getCameAt().equals(SerialOrder.UNKNOWN)) {
+      return SerialOrder.isBefore(input.getCameAt(), tuple);
+    }
     int place = calls.placeOf(input.getCall());
     Predicate<Answer> showsIt =
         it ->
             it.hasCameAt()
                 && SerialOrder.isBefore(it.getCameAt(), tuple)
                 && calls.placeOf(it.getCall()) >= place;
-    return showsIt.test(input)
-        || interpreter.mailroom().undelivered().stream().anyMatch(showsIt)
+    return interpreter.mailroom().undelivered().stream().anyMatch(showsIt)
         || calls.deliverable().first(it -> it.answer != null && showsIt.test(it.answer)) != null;
   }
 

@@ -64,6 +64,20 @@ class BusyParticipantTest {
     assertThat(crowd).extracting(this::pauseOf).containsOnly("no-vote");
   }
 
+  /** However long the shard had no leader, its service has not been asked in that time. */
+  @Test
+  void aNewLeaderGivesAVoteItsWholeTimeout() {
+    bank.respond(Bank.UNSENT);
+    var one = start("debit", 1);
+    cluster.pass(ofSeconds(29));
+    cluster.failOver();
+    cluster.pass(ofSeconds(29));
+    assertThat(one).extracting(this::pauseOf).containsOnly("");
+
+    cluster.pass(ofSeconds(2));
+    assertThat(one).extracting(this::pauseOf).containsOnly("no-vote");
+  }
+
   @Test
   void aProgramsOwnTimeoutAlsoCoversTheWaitInLine() {
     cluster.service = _ -> BUSY;

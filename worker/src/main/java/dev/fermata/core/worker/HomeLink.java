@@ -76,6 +76,7 @@ final class HomeLink {
   void append(Append piece, Consumer<Boolean> then) {
     var builder = piece.toBuilder().setWorkflow(workflow).setRevision(revision);
     builder.setWorker(worker.router.self()).setStartNonce(startNonce).setSeenInOrder(true);
+    builder.setKeepsLogOrder(true);
     pending.moveTo(builder);
     var append = builder.setNonce(worker.loop.random().nextLong() | 1).build();
     appendingBytes = append.getSerializedSize();

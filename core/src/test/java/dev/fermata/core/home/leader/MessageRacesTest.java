@@ -15,6 +15,7 @@ import dev.fermata.core.schema.MessageStatus.State;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Send;
 import dev.fermata.core.workflow.Mail;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a home's log makes of a message that meets another command, or a limit. */
@@ -91,6 +92,23 @@ class MessageRacesTest {
     assertThat(isAccepted(append().addSeen(logged.get(1)))).isFalse();
     assertThat(isAccepted(append().addAllSeen(logged.reversed()))).isFalse();
     assertThat(isAccepted(append().addAllSeen(logged))).isTrue();
+  }
+
+  @Test
+  void noInputOvertakesAnother() {
+    var waiting = append();
+    waiting.getProgressBuilder().addIntentsBuilder().setKind(Intent.Kind.TIMER).setCall(NEW);
+    assertThat(isAccepted(waiting)).isTrue();
+    apply(HomeCommand.newBuilder().setExpire("w"));
+    send(message("1"));
+    send(message("2").setMailbox("other"));
+    var logged = replica.workflow("w").calls().unseen().stream().map(Answers::seen).toList();
+
+    for (var order : List.of(List.of(1), List.of(0, 2), List.of(0, 2, 1), List.of(0, 0, 1, 0))) {
+      var append = append().setKeepsLogOrder(true);
+      order.forEach(it -> append.addSeen(logged.get(it)));
+      assertThat(isAccepted(append)).as("%s", order).isEqualTo(order.size() == 4);
+    }
   }
 
   @Test

@@ -11,8 +11,10 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +38,12 @@ final class AnswerIntake {
    * proposed but not yet applied. The log may reject a later answer, so it is not forwarded early.
    */
   private final Set<String> cancelling = new HashSet<>();
+
+  /**
+   * For each workflow, how many of its inputs are being written without having been forwarded. A
+   * later one is not forwarded either, since its worker must have them in the order of the log.
+   */
+  private final Map<String, Integer> notForwarded = new HashMap<>();
 
   private boolean closed;
 
@@ -165,16 +173,20 @@ final class AnswerIntake {
       @Nullable WorkflowState workflow,
       List<Answer> likely,
       Consumer<HomeResponse> reply) {
-    // A large answer or a large workflow may have to wait for memory.
-    if (workflow == null
-        || likely.isEmpty()
-        || Flows.isLarge(command.getSerializedSize())
-        || scheduler.mustWait(workflow)
-        || (command.hasInput() && scheduler.mayGather(workflow, likely.size()))) {
+    if (workflow == null || likely.isEmpty()) {
       homeLog.proposeBatched(command, reply);
       return;
     }
-    var applied = scheduler.forwardEarly(workflow, likely);
+    // A large answer or a large workflow may have to wait for memory.
+    boolean waitsForTheLog =
+        notForwarded.containsKey(workflow.id())
+            || Flows.isLarge(command.getSerializedSize())
+            || scheduler.mustWait(workflow)
+            || (command.hasInput() && scheduler.mayGather(workflow, likely.size()));
+    var applied =
+        waitsForTheLog
+            ? holdBackLaterOnes(workflow.id())
+            : scheduler.forwardEarly(workflow, likely);
     // Batch the answers, so that they can share a log entry with the append that they cause.
     homeLog.proposeBatched(
         command,
@@ -182,6 +194,12 @@ final class AnswerIntake {
           applied.run();
           reply.accept(response);
         });
+  }
+
+  /** Returns a task to run once this input has been applied. */
+  private Runnable holdBackLaterOnes(String id) {
+    notForwarded.merge(id, 1, Integer::sum);
+    return () -> notForwarded.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
   }
 
   private List<Answer> likelyToBeRecorded(WorkflowState workflow, Input input) {

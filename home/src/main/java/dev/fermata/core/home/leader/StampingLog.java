@@ -8,6 +8,7 @@ import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,9 +24,6 @@ import java.util.function.Consumer;
  */
 final class StampingLog implements HomeLog {
   private record Waiting(long number, HomeCommand command, Consumer<HomeCommand> then) {}
-
-  /** It follows every commit, so such an input passes no tuple. */
-  private static final Position UNKNOWN = Position.newBuilder().setTerm(-1).build();
 
   private final HomeLog log;
   private final WorkflowTable workflows;
@@ -64,7 +62,9 @@ final class StampingLog implements HomeLog {
   private void stampInTurn(String id, HomeCommand command, Consumer<HomeCommand> then) {
     long number = ++lastNumber;
     waiting.computeIfAbsent(id, _ -> new ArrayDeque<>(1)).add(new Waiting(number, command, then));
-    var timeout = loop.after(WorkflowTimings.MAX_STAMP_MILLIS, () -> release(id, number, UNKNOWN));
+    var timeout =
+        loop.after(
+            WorkflowTimings.MAX_STAMP_MILLIS, () -> release(id, number, SerialOrder.UNKNOWN));
     positions.next(
         position -> {
           timeout.cancel();

@@ -11,6 +11,7 @@ import dev.fermata.core.home.task.Slices;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.OverdueCalls;
 import dev.fermata.core.schema.HomeCommand;
+import dev.fermata.core.service.Prepares;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +58,9 @@ final class TimerQueue implements LeaderTask {
   /** Whether a service has responded lately. */
   private final Predicate<String> isLive;
 
+  /** The shard time at which this leader began to serve. */
+  private final long ledSince;
+
   private final Map<String, Due> byWorkflow = new HashMap<>();
 
   /** Only the timers before {@link #orderedUntil}. Most are cleared long before they are due. */
@@ -100,6 +104,7 @@ final class TimerQueue implements LeaderTask {
     this.overdueCalls = overdueCalls;
     this.answerDelayMillis = answerDelayMillis;
     this.activate = activate;
+    ledSince = homeLog.now();
   }
 
   @Override
@@ -293,6 +298,9 @@ final class TimerQueue implements LeaderTask {
       expiringOf.merge(namespace, 1, Integer::sum);
       var voter = workflow.calls().awaitedVoter();
       var command = HomeCommand.newBuilder().setVoterIsLive(voter != null && isLive.test(voter));
+      if (until - ledSince < Prepares.VOTE_TIMEOUT.toMillis()) {
+        command.setLedSince(ledSince);
+      }
       homeLog.propose(
           command.setExpire(id).setExpireUntil(until).build(), _ -> onExpired(namespace));
     }

@@ -517,6 +517,9 @@ public final class Home {
     if (command.getVoterIsLive()) {
       workflow.calls().renewVoteTimeout(time);
     }
+    if (command.getLedSince() > 0) {
+      workflow.calls().countVoteTimeoutsFrom(command.getLedSince());
+    }
     workflow.expire(command, command.hasExpireUntil() ? command.getExpireUntil() : time);
     return NOTHING;
   }

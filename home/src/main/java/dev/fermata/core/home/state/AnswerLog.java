@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,32 @@ final class AnswerLog {
     return unseen.stream()
         .filter(it -> it.answer().hasCameAt() && !seen.contains(it.call))
         .anyMatch(it -> SerialOrder.isBefore(it.answer().getCameAt(), progress.getLatestTuple()));
+  }
+
+  /**
+   * Whether the worker has had a message, a response or a timeout before one that the log has
+   * first, since a wake was lost or overtaken. A race would then have the wrong winner.
+   */
+  boolean isOutOfOrderIn(Append append, CallTable table) {
+    int next = 0;
+    for (int i = 0; i < append.getSeenCount(); i++) {
+      var entry = Objects.requireNonNull(table.find(append.getSeen(i).getCall()));
+      while (next < unseen.size() && !cameFromOutside(unseen.get(next))) {
+        next++;
+      }
+      if (next == unseen.size() || entry.seen || !cameFromOutside(entry)) {
+        continue;
+      } else if (entry.answeredAs > unseen.get(next).answeredAs) {
+        return true;
+      }
+      next += entry.equals(unseen.get(next)) ? 1 : 0; // Otherwise the worker has had it twice.
+    }
+    return false;
+  }
+
+  /** The others follow from the workflow's own appends, and so have no place in time. */
+  private static boolean cameFromOutside(CallEntry entry) {
+    return entry.kind != Intent.Kind.REPLY && !entry.isCancelled();
   }
 
   boolean followsARewind() {
@@ -152,8 +179,8 @@ final class AnswerLog {
   }
 
   /**
-   * Marks the entries that a worker has acted on. Answers reach a worker ahead of the log, and its
-   * wakes can be lost, so its order may differ from the log's. A rewind must repeat the worker's.
+   * Marks the entries that a worker has acted on. Answers reach a worker ahead of the log, so they
+   * may pass a cancellation or a reply. A rewind must repeat the worker's order.
    *
    * @param inOrder false only in the logs of earlier releases
    */

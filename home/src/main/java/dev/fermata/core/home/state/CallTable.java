@@ -216,7 +216,11 @@ public final class CallTable {
         return false;
       }
     }
-    return !MessageLog.isOvertakenIn(this, append) && !answers.isOvertakenByATupleIn(append);
+    boolean isOvertaken =
+        append.getKeepsLogOrder()
+            ? answers.isOutOfOrderIn(append, this)
+            : MessageLog.isOvertakenIn(this, append);
+    return !isOvertaken && !answers.isOvertakenByATupleIn(append);
   }
 
   private boolean isRecorded(Seen seen) {
@@ -447,6 +451,11 @@ public final class CallTable {
   /** Lets the workflow go on waiting for that service. */
   public void renewVoteTimeout(long time) {
     participants.renewTimeout(time);
+  }
+
+  /** Gives each vote without a timeout of its own the whole default one from this time on. */
+  public void countVoteTimeoutsFrom(long time) {
+    participants.countTimeoutsFrom(time);
   }
 
   /** Releases what was prepared for a commit, so that nothing stays locked during a pause. */

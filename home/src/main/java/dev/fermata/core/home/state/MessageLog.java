@@ -127,8 +127,8 @@ public record MessageLog(WorkflowState workflow) {
   }
 
   /**
-   * Whether the worker has had a timer before a message that the log has first, since a wake was
-   * lost or overtaken. A wait would then time out on a message that had come in time.
+   * Whether the worker has had a timer before a message that the log has first. That is all that
+   * earlier releases refused, and their appends must still be judged as they were.
    */
   static boolean isOvertakenIn(CallTable table, Append append) {
     if (table.answers.messages().isEmpty()) {

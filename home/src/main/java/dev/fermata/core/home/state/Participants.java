@@ -121,6 +121,17 @@ final class Participants {
     }
   }
 
+  /** No service is asked while its home has no leader, so that time is not held against it. */
+  void countTimeoutsFrom(long time) {
+    for (var entry : unended) {
+      var vote = entry.delivery().intent;
+      if (entry.isOpen() && vote.getPrepares().getPatient()) {
+        entry.deadline = Math.max(entry.deadline, CallEntry.deadline(vote, time));
+        table.changed(entry);
+      }
+    }
+  }
+
   /** Whether every prepare that a commit rests on still binds its service. */
   boolean canConfirm(CommitActions actions) {
     for (int i = 0; i < actions.getConfirmsCount(); i++) {
