@@ -13,6 +13,7 @@ import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Origin;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.RecordedStamps;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
@@ -241,7 +242,7 @@ public final class Backups {
             .addAllAncestors(manifest.getAncestorsList())
             .putAllTypes(manifest.getTypesMap())
             .putAllGrants(manifest.getGrantsMap())
-            .setStamps(manifest.getStamps())
+            .setStamps(stampsOf(manifest))
             .putAllServices(manifest.getServicesMap())
             .putAllServiceLimits(manifest.getServiceLimitsMap())
             .putAllServiceRates(manifest.getServiceRatesMap())
@@ -256,6 +257,12 @@ public final class Backups {
       restored.setPosition(manifest.getOrigin().getPosition());
     }
     askControl(ControlRequest.newBuilder().setRestored(restored));
+  }
+
+  private RecordedStamps stampsOf(Manifest manifest) {
+    var origin =
+        manifest.getOrigin().hasPosition() ? manifest.getOrigin() : router.view().getOrigin();
+    return manifest.hasStamps() ? manifest.getStamps() : Stamps.unknownUpTo(origin.getPosition());
   }
 
   private void askControl(ControlRequest.Builder request) {

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.schema.View;
 import dev.fermata.core.view.Formats;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;
 import java.util.Optional;
 
@@ -16,13 +17,19 @@ public final class ViewConverter {
   /** The format of the earliest release whose folders open in place. */
   private static final int OLDEST_IN_PLACE = 6;
 
+  private static final int FIRST_TO_RESTORE_STAMPS = 11;
+
   private ViewConverter() {}
 
   public static View convert(View view) {
     if (!Views.isBootstrapped(view) || view.getFormat() >= Formats.OLDEST) {
       return view;
     }
-    return view.toBuilder().setFormat(Formats.OLDEST).setRequiredFormat(Formats.OLDEST).build();
+    var converted = view.toBuilder().setFormat(Formats.OLDEST).setRequiredFormat(Formats.OLDEST);
+    if (view.hasOrigin() && view.getFormat() < FIRST_TO_RESTORE_STAMPS) {
+      Stamps.inherit(converted, Stamps.unknownUpTo(view.getOrigin().getPosition()));
+    }
+    return converted.build();
   }
 
   /** Why this build cannot take over a data folder that holds this view. */

@@ -89,6 +89,14 @@ public final class Stamps {
     return recorded.build();
   }
 
+  /**
+   * Stands for the stamps that an earlier release has left out of a backup. Anything may have been
+   * changed up to the backup's position, and a revocation leaves no trace.
+   */
+  public static RecordedStamps unknownUpTo(Position backup) {
+    return RecordedStamps.newBuilder().setStampFloor(backup).build();
+  }
+
   /** Adds a backup's stamps to those that the new cluster has recorded during its restore. */
   public static void inherit(View.Builder view, RecordedStamps backup) {
     backup
@@ -100,7 +108,7 @@ public final class Stamps {
         .forEach(
             (owner, it) -> view.putStampFloors(owner, SerialOrder.later(floorOf(view, owner), it)));
     if (backup.hasStampFloor()) {
-      view.setStampFloor(backup.getStampFloor());
+      view.setStampFloor(SerialOrder.later(view.getStampFloor(), backup.getStampFloor()));
     }
   }
 

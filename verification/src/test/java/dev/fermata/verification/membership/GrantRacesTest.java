@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.control.ViewConverter;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
@@ -191,6 +194,42 @@ class GrantRacesTest {
     assertThat(deploy).isEqualTo(Stamps.overtaken());
     Stamp fresh = heir.done(heir.admin()::newStamp);
     heir.<Grant>done(then -> heir.admin().grant(ALL, false, fresh, then));
+  }
+
+  /** Nothing shows what operators had changed, so no request counts as the first. */
+  @Test
+  void norAfterTheRestoreOfABackupWithoutStamps() {
+    Stamp late = region.done(region.admin()::newStamp);
+    region.<Grant>done(then -> region.admin().grant(ALL, true, late, then));
+    region.awaitCuts();
+    var heir = Region.standby(2, outside);
+    var cut = heir.archive.restorable(heir.archive.latest()).toBuilder();
+    cut.getManifestBuilder().clearStamps();
+    heir.fleet.<Boolean>await(
+        then ->
+            heir.loader.restore(cut.build(), Piece.getDefaultInstance(), () -> then.accept(true)));
+
+    Stamp undated = heir.done(then -> heir.admin().stamp(Stamps.NONE, then));
+    Outcome<Grant> retry = heir.fleet.await(then -> heir.admin().grant(ALL, false, undated, then));
+
+    assertThat(retry).isEqualTo(Stamps.overtaken());
+    Stamp fresh = heir.done(heir.admin()::newStamp);
+    heir.<Grant>done(then -> heir.admin().grant(ALL, false, fresh, then));
+  }
+
+  @Test
+  void norAfterTheUpgradeOfAClusterThatAnEarlierReleaseHasRestored() {
+    region.awaitCuts();
+    var heir = Region.standby(2, outside).restored();
+    var stored = heir.fleet.view().toBuilder().clearStamps().setFormat(10).build();
+    Stamp undated = heir.done(then -> heir.admin().stamp(Stamps.NONE, then));
+    Stamp fresh = heir.done(heir.admin()::newStamp);
+    var grant = ControlRequest.newBuilder().setGrant(ALL.asChange(false));
+
+    var view = ViewConverter.convert(stored);
+
+    assertThat(Stamps.isOvertaken(view, Stamps.on(grant.clone(), undated).build())).isTrue();
+    assertThat(Stamps.isOvertaken(view, Stamps.on(grant.clone(), fresh).build())).isFalse();
   }
 
   @Test
