@@ -45,7 +45,7 @@ import dev.fermata.cli.workflows.SendCommand;
 import dev.fermata.cli.workflows.ShowCommand;
 import dev.fermata.cli.workflows.StartCommand;
 import dev.fermata.cli.workflows.TakeCommand;
-import dev.fermata.core.view.Formats;
+import dev.fermata.core.port.Formats;
 import dev.fermata.node.loop.Environment;
 import dev.fermata.node.process.NodeCommand;
 import java.io.PrintStream;

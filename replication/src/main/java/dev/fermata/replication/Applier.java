@@ -59,7 +59,7 @@ final class Applier<C, R> {
     this.machines = machines;
     store = new StateStore(host, group, head);
     position = LogPosition.of(head.getApplied());
-    savesAlike = buildFirstMachine();
+    savesAlike = !store.isOfALaterRelease() && buildFirstMachine();
   }
 
   /**
@@ -76,6 +76,7 @@ final class Applier<C, R> {
 
   StateMachine<C, R> machine() {
     if (machine == null) {
+      Invariants.invariant(!store.isOfALaterRelease(), "a later release wrote this state");
       machine = machines.apply(store);
     }
     return machine;
@@ -112,6 +113,7 @@ final class Applier<C, R> {
     }
     bytesSinceSave += entry.getSerializedSize();
     position = position.after(entry);
+    Invariants.invariant(position.format() <= host.format, "a later release wrote this entry");
     return machine();
   }
 

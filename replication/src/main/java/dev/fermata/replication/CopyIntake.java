@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches a copy of a peer's state, if this replica's own is out of date, damaged, or of another
- * lineage than its leader's.
+ * Fetches a copy of a peer's state, if this replica's own is out of date, damaged, of another
+ * lineage than its leader's, or of no use to this release.
  *
  * <p>Invariants: at most one copy is under way, and it has its room on the disk until it has been
  * abandoned or installed. The old state is deleted first only if a majority holds all that it does.
@@ -32,6 +32,9 @@ final class CopyIntake {
   private long needsCopyAt;
 
   private boolean deletingOldState;
+
+  /** The latest copy that the replica can serve without. */
+  private @Nullable CopyReceiver optional;
 
   /** Passes each whole copy to {@code install}, which must call {@link #finish}. */
   CopyIntake(Host host, int group, LocalState<?, ?> state, Consumer<StateHead> install) {
@@ -54,13 +57,19 @@ final class CopyIntake {
     return needsCopyAt == state.committed().index();
   }
 
+  /** Whether a copy is under way that the replica cannot do its part without. */
+  boolean isAwaited() {
+    return receiver != null && (receiver != optional || repair.isNeeded() || isOutOfDate());
+  }
+
   boolean lacksRoom() {
     return admission.lacksRoom();
   }
 
   /** Whether the copy that is coming will need the entries that the log has now. */
   boolean needsTheLog() {
-    return receiver != null && (repair.isNeeded() || state.unapplied().isOfAnotherLineage());
+    return receiver != null
+        && (repair.isNeeded() || state.unapplied().isOfAnotherLineage() || hasGoneBack());
   }
 
   void onChunk(String from, Envelope envelope, Incarnations incarnations) {
@@ -100,7 +109,7 @@ final class CopyIntake {
     boolean changesLineage = copy.getLineage() != state.store().lineage() && !leads;
     boolean useful =
         inLog
-            ? (repair.isNeeded() || changesLineage)
+            ? (repair.isNeeded() || changesLineage || (state.isOutdated() && !leads))
                 && copy.getApplied().getIndex() >= repair.lowestUsefulIndex(log.floor())
             : !leads;
     if (receiver == null || !useful) {
@@ -136,13 +145,29 @@ final class CopyIntake {
     }
   }
 
-  void copyLeadersLineage(@Nullable String leader) {
+  /** Begins the copies that a change of releases calls for. */
+  void copyAfterAnUpgrade(@Nullable String leader) {
     if (leader == null || leader.equals(host.self)) {
       return;
     }
-    if (state.unapplied().isOfAnotherLineage() && mayBeginCopy(false)) {
-      receiver = new CopyReceiver(host, group, leader, List.of(), log.floor(), install);
+    boolean shortensLog = state.isOutdated() && isMostOfALongLogUnapplied();
+    boolean changesLineage = state.isOfThisFormat() && state.unapplied().isOfAnotherLineage();
+    if ((shortensLog || changesLineage || hasGoneBack()) && mayBeginCopy(false)) {
+      long atLeast = shortensLog ? state.committed().index() : log.floor();
+      receiver = new CopyReceiver(host, group, leader, List.of(), atLeast, install);
+      optional = hasGoneBack() ? null : receiver;
     }
+  }
+
+  /** Whether a later release was tried on this node, and has not raised the group. */
+  boolean hasGoneBack() {
+    return state.store().isOfALaterRelease() && state.committed().format() <= host.format;
+  }
+
+  /** An outdated replica applies nothing, so only a later state lets it trim its log. */
+  private boolean isMostOfALongLogUnapplied() {
+    long unapplied = state.committed().index() - state.store().savedIndex();
+    return unapplied > (log.last() - log.floor()) / 2 && log.isTooLong();
   }
 
   /**

@@ -47,7 +47,10 @@ final class EnvelopeSender {
   }
 
   Envelope.Builder answer(Envelope question, int term) {
-    return envelope(term).setAnswersStart(question.getStart()).setAnswersRound(question.getRound());
+    return envelope(term)
+        .setAnswersStart(question.getStart())
+        .setAnswersRound(question.getRound())
+        .setFormat(host.format);
   }
 
   /** Sends without waiting for a sync. Only for messages that promise nothing about this disk. */

@@ -24,6 +24,9 @@ final class FollowerProgress {
   boolean proven;
   boolean repairing;
 
+  /** The format of its build, or 0 until it has answered in this term. */
+  int format;
+
   /** See {@link Filling#roomBytes}. It is unlimited until the follower says otherwise. */
   long roomBytes = Long.MAX_VALUE;
 

@@ -48,6 +48,9 @@ final class Guard implements Engine.Listener {
      */
     Point applied();
 
+    /** The group's format, as of that entry. */
+    int format();
+
     /**
      * The leader has trimmed entries that this replica lacks, so the replica must copy the state.
      *

@@ -40,6 +40,7 @@ final class Leadership {
 
   final ReadIndexQueue readIndexQueue;
   final MembershipChanger membershipChanger;
+  final FormatHandover formats;
 
   private final Guard guard;
   private final Host host;
@@ -60,6 +61,7 @@ final class Leadership {
     admissions = new Admissions(guard, this);
     readIndexQueue = new ReadIndexQueue(guard, this);
     membershipChanger = new MembershipChanger(guard, this);
+    formats = new FormatHandover(guard, this);
     others(engine.members()).forEach(this::follower);
   }
 
@@ -253,6 +255,7 @@ final class Leadership {
       follower.storedRound = 0;
       follower.testedRound = 0;
     }
+    follower.format = reply.getFormat();
     if (reply.getDiskWorks()) {
       follower.testedRound = Math.max(follower.testedRound, round);
     }
@@ -435,10 +438,11 @@ final class Leadership {
    */
   private long lowestIndexNeeded() {
     long lowest = Long.MAX_VALUE;
+    long patience = formats.isTrial() ? Long.MAX_VALUE : host.settings.absenceMillis();
     for (FollowerProgress follower : followers.values()) {
       boolean usesLog =
           follower.matchIndex == 0 || follower.matchIndex >= log.floor() || follower.isUp(host);
-      if (usesLog && follower.silentMillis(host.now()) < host.settings.absenceMillis()) {
+      if (usesLog && follower.silentMillis(host.now()) < patience) {
         lowest = Math.min(lowest, Math.max(follower.matchIndex, log.floor()));
       }
     }

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.replication.disk.Change;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * entry, saves and flushes the state, and trims the log behind it.
  *
  * <p>Invariants: the state never reaches beyond the committed log. The log is trimmed only as far
- * as the state is flushed, so the two together always hold every committed command. Only during a
- * repair are committed entries neither applied nor queued.
+ * as the state is flushed, so the two together always hold every committed command. Committed
+ * entries are neither applied nor queued only while the state is repaired, catches up after a copy
+ * or an upgrade, or {@link #isOutdated}.
  */
 final class LocalState<C extends MessageLite, R> {
   private static final long CONGESTED_BYTES = 32 << 20;
@@ -39,7 +41,7 @@ final class LocalState<C extends MessageLite, R> {
   private Applier<C, R> applier;
   private UnappliedEntries unapplied;
 
-  /** The end of the committed log. Only during a repair do the unapplied entries end before it. */
+  /** The end of the committed log. The unapplied entries mostly end there too. */
   private LogPosition committed;
 
   private boolean loadingEntries;
@@ -68,7 +70,7 @@ final class LocalState<C extends MessageLite, R> {
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
     committed = applier.position();
-    log = recovery.replay(this::replay, onDurable);
+    log = recovery.replay(entry -> replay(entry, recovery.beginsFromACopy()), onDurable);
     applier.store.onFailedRead(resume);
     unapplied = new UnappliedEntries(host, applier, log, resume);
   }
@@ -100,10 +102,17 @@ final class LocalState<C extends MessageLite, R> {
 
   /** Works on the committed entries that the state lacks, as far as the replica's role asks. */
   void work(boolean leads, boolean knowsALeader) {
-    boolean behind = unapplied.last() < committed.index();
-    unapplied.work(leads || appliesWithoutDiffs(behind, knowsALeader));
+    boolean behind = unapplied.last() < committed.index() && !isOutdated();
+    unapplied.work(leads || !isOfThisFormat() || appliesWithoutDiffs(behind, knowsALeader));
     if (behind) {
       loadUnapplied();
+    }
+  }
+
+  /** A diff of another release's leader holds bytes that this one would not have stored. */
+  void onDiff(ByteString sealed) {
+    if (isOfThisFormat()) {
+      unapplied.onDiff(sealed);
     }
   }
 
@@ -143,11 +152,16 @@ final class LocalState<C extends MessageLite, R> {
     log.trim(careful ? applier.store.flushedIndex() : applier.index(), wanted);
   }
 
-  private void replay(Entry entry) {
+  /**
+   * An outdated replica may have stored more log than the heap could apply without a save. Its
+   * state is then a copy, or lies before a raise, and catches up in batches after the start.
+   */
+  private void replay(Entry entry, boolean fromACopy) {
     committed = committed.after(entry);
     flushes.onCommitted(entry.getSerializedSize());
+    boolean later = fromACopy || committed.format() != applier.position().format();
     try {
-      if (!applier.store.isUnreadable()) {
+      if (!later && !applier.store.isUnreadable() && !isOutdated()) {
         applier.apply(entry);
       }
     } catch (DamagedStoreException _) {
@@ -206,7 +220,20 @@ final class LocalState<C extends MessageLite, R> {
   }
 
   boolean canLead() {
-    return !applier.store.isUnreadable() && unapplied.last() == committed.index();
+    return !applier.store.isUnreadable() && unapplied.last() == committed.index() && !isOutdated();
+  }
+
+  /**
+   * Whether a later release has raised the group, or has written this state. The replica then only
+   * stores the log, and votes.
+   */
+  boolean isOutdated() {
+    return committed.format() > host.format || applier.store.isOfALaterRelease();
+  }
+
+  /** Whether the group and the state both have this build's format. */
+  boolean isOfThisFormat() {
+    return committed.format() == host.format && !applier.store.isOfALaterRelease();
   }
 
   boolean isFitToLead() {
@@ -240,7 +267,7 @@ final class LocalState<C extends MessageLite, R> {
     flushes.onCommitted(entry.getSerializedSize());
     if (batcher != null) {
       batcher.apply(committed.index(), entry);
-    } else if (follows) {
+    } else if (follows && !isOutdated()) {
       unapplied.add(entry);
     }
   }

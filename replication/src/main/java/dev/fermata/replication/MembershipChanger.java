@@ -85,7 +85,8 @@ final class MembershipChanger {
     if (transferTarget == null
         && !node.equals(host.self)
         && engine.voters().contains(node)
-        && isFit(node)) {
+        && isFit(node)
+        && leadership.formats.mayLead(node)) {
       transferTarget = node;
       targetTold = false;
       handOverUntil = host.now() + host.timings.raft().handOverMillis;

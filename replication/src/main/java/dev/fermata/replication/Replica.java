@@ -120,7 +120,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     } else if (envelope.hasChunk() && copies.source() != null) {
       copies.onChunk(from, envelope, guard.incarnations);
     } else if (envelope.hasDiff()) {
-      state.unapplied().onDiff(envelope.getDiff());
+      state.onDiff(envelope.getDiff());
     } else if (envelope.hasTakeOver() && !state.isFitToLead()) {
       // Ignored. The leader's transfer times out, and it goes on leading.
     } else if (!stopped && hasRoomFor(envelope.getAppend())) {
@@ -157,7 +157,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       trust.tick();
       log.tick();
       handleDamage();
-      copies.copyLeadersLineage(leader());
+      copies.copyAfterAnUpgrade(leader());
       withState(() -> state.saveAndFlushIfDue(sharer(), this::trim));
       guard.tick();
       catchUp();
@@ -180,10 +180,12 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private void handleDamage() {
     state.checkForDamage();
-    if (leader() != null || state.isFitToLead()) {
+    // An outdated replica campaigns like any other, and hands over if it wins.
+    boolean lacksState = !state.isFitToLead() && !state.isOutdated();
+    if (leader() != null || !lacksState) {
       postponeCampaignWithoutState();
     }
-    if (!state.isFitToLead() && host.now() < campaignsWithoutStateAt) {
+    if (lacksState && host.now() < campaignsWithoutStateAt) {
       guard.elections.holdBack(2 * RaftTimings.TICK_MILLIS);
     }
     if (!repair.isNeeded()) {
@@ -335,6 +337,8 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private void lead(Leadership leadership) {
     if (batcher != null) {
       batcher.afterApply();
+    } else if (!state.isOfThisFormat()) {
+      leadership.formats.raiseOrHandOver();
     } else if (state.applier().index() >= leadership.firstIndex
         && state.unapplied().isCaughtUp()
         && log.isTermDurable()) {
@@ -385,7 +389,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private String waitingFor() {
     boolean unreadable = state.store().isUnreadable();
-    if (copies.source() != null
+    if (copies.isAwaited()
         && (unreadable || !repair.isNeeded() || (repair.hasReopened() && batcher == null))) {
       return "copying the state from " + copies.source();
     }
@@ -395,7 +399,14 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!stopped && copies.isOutOfDate()) {
       return "waiting for its turn to copy the state";
     }
-    if (!stopped && !state.canLead()) {
+    if (!stopped && copies.hasGoneBack()) {
+      return "a later release has written its state, so it waits for a copy from this release";
+    }
+    if (leadership() != null && !state.isOfThisFormat()) {
+      return "it was elected, and waits for a voter whose release has format "
+          + state.committed().format();
+    }
+    if (!stopped && !state.canLead() && (unreadable || !state.isOutdated())) {
       return unreadable
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
           : "applying its log to a repaired state";
@@ -442,6 +453,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public DiskTrust trust() {
     return trust;
+  }
+
+  @Override
+  public int format() {
+    return state.committed().format();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
@@ -55,7 +56,12 @@ public final class Replicas implements Logs {
   }
 
   public Replicas(String self, Loop loop, Disk disk, Settings settings) {
-    host = new Host(self, loop, disk, settings);
+    this(self, loop, disk, settings, Formats.NEWEST);
+  }
+
+  /** Replicas that act as those of a build with this format, so that a test can mix releases. */
+  public Replicas(String self, Loop loop, Disk disk, Settings settings, int format) {
+    host = new Host(self, loop, disk, settings, format);
   }
 
   /** Reports each event to this counter, on the loop. */
@@ -146,7 +152,7 @@ public final class Replicas implements Logs {
     if (log != null && Recovery.isOfAnotherBootstrap(log, bootstrapVersion)) {
       log = null;
     }
-    StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group);
+    StateHead saved = erased ? null : StateStore.headIn(host.disk.state(), group, host.format);
     StateHead state = saved == null ? StateStore.genesis(host, initialMembers) : saved;
     boolean initialMember = bootstrap && !erased && initialMembers.contains(host.self);
 

@@ -3,9 +3,11 @@ package dev.fermata.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.DamagedStoreException;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.StateMachine;
 import dev.fermata.core.port.Store;
+import dev.fermata.memory.MemoryStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -18,11 +20,17 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
   private static final byte[] TOTALS = {0};
   private static final byte BOOKMARKS = 2;
 
+  /** A later release keeps its format here. It also stores a shadow of each key that it writes. */
+  private static final byte[] WRITER = {3};
+
+  private static final byte SHADOWS = 4;
+
   final Log<BytesValue, Long> log;
   long leadingTerm;
 
   private final World world;
   private final Store store;
+  private final int format;
   private long count;
   private long savedCount;
   private long hash;
@@ -30,7 +38,8 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
   private long lastNumber;
   private long proposed;
 
-  HashMachine(World world, Log<BytesValue, Long> log, Store store) {
+  HashMachine(World world, Log<BytesValue, Long> log, Store store, int format) {
+    this.format = format;
     this.world = world;
     this.log = log;
     this.store = store;
@@ -43,6 +52,27 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
       lastNumber = totals.getLong();
     }
     savedCount = count;
+    if (format == Formats.NEWEST && world.mixesReleases && store.get(WRITER) != null) {
+      world.fail("an earlier release opened the state of a later one");
+    }
+  }
+
+  /** Stands for the machine that a replica does not build on a later release's state. */
+  static HashMachine absent(World world, Log<BytesValue, Long> log) {
+    return new HashMachine(world, log, new MemoryStore(), Formats.NEWEST);
+  }
+
+  /** A hash of what only a later release stores. */
+  long shadows() {
+    long[] sum = {0};
+    store.scan(
+        new byte[] {SHADOWS},
+        new byte[] {SHADOWS + 1},
+        (key, _) -> {
+          sum[0] = 31 * sum[0] + Arrays.hashCode(key);
+          return true;
+        });
+    return sum[0];
   }
 
   /**
@@ -80,7 +110,9 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
   }
 
   void write(int key, int bytes, Consumer<Long> acked) {
-    var command = ByteBuffer.allocate(20 + bytes).putLong(leadingTerm).putLong(++proposed);
+    var command = ByteBuffer.allocate(20 + bytes).putLong(leadingTerm);
+    // The later release has changed the command.
+    command.putLong(format > Formats.NEWEST ? - ++proposed : ++proposed);
     log.propose(BytesValue.of(ByteString.copyFrom(command.putInt(key).array())), acked);
   }
 
@@ -106,6 +138,13 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     long term = fields.getLong();
     long number = fields.getLong();
     int key = fields.getInt();
+    if (format > Formats.NEWEST) {
+      number = Math.abs(number);
+      store.put(WRITER, new byte[] {(byte) format});
+      store.put(new byte[] {SHADOWS, (byte) key, (byte) (count % 251)}, WRITER);
+    } else if (number < 0) {
+      world.fail("an earlier release applied the command of a later one");
+    }
     if (term < lastTerm || number != (term == lastTerm ? lastNumber + 1 : 1)) {
       world.fail("a term's proposals are not a prefix");
     }
@@ -155,7 +194,7 @@ final class HashMachine implements StateMachine<BytesValue, Long> {
     }
     leadingTerm = term;
     proposed = 0;
-    world.onLead(term);
+    world.onLead(term, format);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
@@ -29,6 +30,9 @@ final class Server {
 
   boolean holdsGroup = true;
 
+  /** The format of the build that the next start runs. */
+  int format = Formats.NEWEST;
+
   /** The replica's clock counts only one tick in this many. */
   int slowness = 1;
 
@@ -37,6 +41,7 @@ final class Server {
 
   private final World world;
   private Replicas replicas;
+  private int running;
 
   Server(World world, String name) {
     this.world = world;
@@ -45,8 +50,9 @@ final class Server {
   }
 
   void start(boolean bootstrap) {
+    running = format;
     MemoryLoop own = loop = world.scheduler.newLoop();
-    replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings);
+    replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings, format);
     replicas.countWith(event -> world.count(event.name()));
     if (world.store != null) {
       replicas.keepTokensIn(new TokenStore(world.store.on(own), "", () -> "cluster", name));
@@ -69,15 +75,19 @@ final class Server {
 
   void open(boolean bootstrap) {
     holdsGroup = true;
-
-    replicas.open(
-        GROUP,
-        world.initialMembers,
-        world.bootstrapVersion,
-        bootstrap,
-        BytesValue.parser(),
-        (Log<BytesValue, Long> log, Store store) ->
-            hashMachine = new HashMachine(world, log, store));
+    int release = running;
+    var log =
+        replicas.open(
+            GROUP,
+            world.initialMembers,
+            world.bootstrapVersion,
+            bootstrap,
+            BytesValue.parser(),
+            (Log<BytesValue, Long> handle, Store store) ->
+                hashMachine = new HashMachine(world, handle, store, release));
+    if (hashMachine == null) {
+      hashMachine = HashMachine.absent(world, log);
+    }
   }
 
   void retire() {

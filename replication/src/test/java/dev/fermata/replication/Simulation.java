@@ -50,6 +50,7 @@ final class Simulation extends World {
   private Log.Report latest =
       new Log.Report(0, null, initialMembers, List.of(), true, true, 0, "", "", Map.of());
   private boolean healed;
+  private boolean clientsHaveLeft;
 
   /** Machines that a node has left, switched on and with their marks. */
   private final Map<String, List<MemoryDisk>> oldMachines = new HashMap<>();
@@ -78,8 +79,25 @@ final class Simulation extends World {
     scheduler.after(0, this::client);
     scheduler.after(0, this::steer);
     scheduler.after(100, this::fault);
+    var upgrade = mixesReleases ? new UpgradeWalk(this, FAULT_MILLIS) : null;
     runFor(FAULT_MILLIS);
     heal();
+    if (upgrade != null && moves) {
+      upgrade.finish(); // A raised group takes no voter of the earlier release.
+    }
+    demandHealing();
+    if (upgrade != null) {
+      upgrade.finish();
+      demandHealing();
+      cutLinks.clear();
+      clientsHaveLeft = true;
+      upgrade.demandOneState(wanted);
+    }
+    return new Outcome(seed, digest, failures, figures);
+  }
+
+  private void demandHealing() {
+    cutLinks.clear();
     runFor(4000);
     long goal = highestSeen + 1;
     for (int waited = 0; waited < HEAL_MILLIS && !isWhole(goal); waited += 200) {
@@ -91,7 +109,6 @@ final class Simulation extends World {
     for (int round = 0; round < 3 && failures.isEmpty(); round++) {
       demandProgressWithoutAMinority();
     }
-    return new Outcome(seed, digest, failures, figures);
   }
 
   private void heal() {
@@ -128,7 +145,12 @@ final class Simulation extends World {
         && hasArrived()
         && wanted.stream()
             .map(this::server)
-            .allMatch(s -> s.isProven() && s.hashMachine.count() >= goal);
+            .allMatch(s -> s.isProven() && (s.hashMachine.count() >= goal || onlyStoresTheLog(s)));
+  }
+
+  private boolean onlyStoresTheLog(Server server) {
+    return leaders().stream().anyMatch(leader -> leader.format > server.format)
+        && server.report().waitingFor().isEmpty();
   }
 
   private boolean hasArrived() {
@@ -138,7 +160,7 @@ final class Simulation extends World {
   private void client() {
     scheduler.after(random.nextInt(clientGap), this::client);
     List<Server> leaders = leaders();
-    if (!leaders.isEmpty()) {
+    if (!leaders.isEmpty() && !clientsHaveLeft) {
       Server leader = pick(leaders);
       leader.loop.soon(() -> request(leader));
     }

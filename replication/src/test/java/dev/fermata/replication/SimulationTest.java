@@ -6,6 +6,7 @@ import dev.fermata.replication.Simulation.Faults;
 import dev.fermata.replication.Simulation.Outcome;
 import dev.fermata.replication.host.Settings;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -47,20 +48,32 @@ class SimulationTest {
     runSeeds(size, faults, true);
   }
 
+  @ParameterizedTest(name = "{0} replicas, {1}, diffs: {2}")
+  @CsvSource({"3, DISKS, true", "3, BOTH, false", "5, DISKS, true"})
+  void norWhileReleasesAreMixed(int size, Faults faults, boolean savesAlike) {
+    var figures =
+        runSeeds(seed -> run(seed, size, faults, savesAlike, true), Math.ceilDiv(SEEDS, 2));
+
+    assertThat(figures).containsKeys("upgrades", "downgrades", "FORMAT_RAISED");
+  }
+
   private static void runSeeds(int size, Faults faults, boolean savesAlike) {
+    System.out.printf("%d replicas, %s: ", size, faults);
+    runSeeds(seed -> run(seed, size, faults, savesAlike, false), SEEDS);
+  }
+
+  private static Map<String, Long> runSeeds(LongFunction<Outcome> simulation, long seeds) {
     List<Outcome> outcomes =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-            .parallel()
-            .mapToObj(seed -> run(seed, size, faults, savesAlike))
-            .toList();
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().mapToObj(simulation).toList();
 
     var figures = new TreeMap<String, Long>();
     outcomes.forEach(run -> run.figures().forEach((what, n) -> figures.merge(what, n, Long::sum)));
-    System.out.printf("%d replicas, %s, %d seeds: %s%n", size, faults, SEEDS, figures);
+    System.out.printf("%d seeds: %s%n", seeds, figures);
     assertThat(outcomes.stream().filter(run -> !run.failures().isEmpty()))
         .extracting(run -> "seed " + run.seed() + ": " + run.failures())
         .isEmpty();
     assertThat(figures).containsKeys("writes", "reads", "crashes");
+    return figures;
   }
 
   @ParameterizedTest(name = "{0} replicas")
@@ -101,18 +114,20 @@ class SimulationTest {
   void aSeedRepeatsExactly() {
     for (long seed = 0; seed < 5; seed++) {
       for (boolean savesAlike : List.of(false, true)) {
-        assertThat(run(seed, 3, Faults.BOTH, savesAlike))
-            .isEqualTo(run(seed, 3, Faults.BOTH, savesAlike));
+        assertThat(run(seed, 3, Faults.BOTH, savesAlike, false))
+            .isEqualTo(run(seed, 3, Faults.BOTH, savesAlike, false));
       }
     }
   }
 
-  private static Outcome run(long seed, int size, Faults faults, boolean savesAlike) {
+  private static Outcome run(
+      long seed, int size, Faults faults, boolean savesAlike, boolean mixesReleases) {
     return apart(
         seed,
         () -> {
           var simulation = new Simulation(seed, size, faults, Settings.TINY);
           simulation.savesAlike = savesAlike;
+          simulation.mixesReleases = mixesReleases;
           return simulation.run();
         });
   }

@@ -36,6 +36,9 @@ abstract class World {
   /** Whether the machines built from now on let followers take diffs. */
   boolean savesAlike;
 
+  /** Whether some servers may run a later release. */
+  boolean mixesReleases;
+
   /** Where the processes started from now on keep their stop tokens, if anywhere. */
   SlowStore store;
 
@@ -44,6 +47,7 @@ abstract class World {
   private final Set<Long> termsLed = new HashSet<>();
   private final Map<String, Long> incarnations = new HashMap<>();
   private final Map<String, Integer> votes = new HashMap<>();
+  private final TreeMap<Long, Integer> formatOfTerm = new TreeMap<>();
   private boolean broken;
 
   /** The servers are named A, B, C and so on, and the first {@code size} bootstrap the group. */
@@ -163,7 +167,12 @@ abstract class World {
     highestSeen = Math.max(highestSeen, count);
   }
 
-  final void onLead(long term) {
+  final void onLead(long term, int format) {
+    formatOfTerm.put(term, format);
+    var earlier = formatOfTerm.lowerEntry(term);
+    if (earlier != null && earlier.getValue() > format) {
+      fail("an earlier release led after a later one");
+    }
     count("elections");
     if (!termsLed.add(term)) {
       fail("term led twice");

@@ -1,13 +1,13 @@
 package dev.fermata.core.archive;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.ArchivedImage;
 import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.ShardCut;
-import dev.fermata.core.view.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -8,9 +8,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.Manifest;
 import dev.fermata.core.schema.Piece;
-import dev.fermata.core.view.Formats;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

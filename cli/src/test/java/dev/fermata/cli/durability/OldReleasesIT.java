@@ -16,15 +16,14 @@ import dev.fermata.client.Filter;
 import dev.fermata.client.Query;
 import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.NodeRecord;
-import dev.fermata.core.view.Formats;
 import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.local.Member;
 import dev.fermata.node.local.Plan;
 import dev.fermata.node.storage.Storage;
-import dev.fermata.replication.store.Lineage;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Commands;
 import java.io.IOException;
@@ -141,7 +140,6 @@ class OldReleasesIT {
           .as("an old build's refusal")
           .isPresent();
     }
-    assertThat(Lineage.FORMAT).as("the format that begins new lineages").isEqualTo(Formats.OLDEST);
     assertThat(client.read(Query.of("late")).count(0)).isEqualTo(100);
 
     expectEverything(release);

@@ -2,11 +2,11 @@ package dev.fermata.core.control;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
-import dev.fermata.core.view.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

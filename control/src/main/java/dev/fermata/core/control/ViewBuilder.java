@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ArchiveSettings;
@@ -19,7 +20,6 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.WriteMode;
-import dev.fermata.core.view.Formats;
 import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;

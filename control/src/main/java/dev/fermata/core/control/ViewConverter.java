@@ -1,7 +1,7 @@
 package dev.fermata.core.control;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.View;
-import dev.fermata.core.view.Formats;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;
 import java.util.Optional;

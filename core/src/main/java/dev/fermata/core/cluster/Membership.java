@@ -1,5 +1,6 @@
 package dev.fermata.core.cluster;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
@@ -14,7 +15,6 @@ import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.view.ControlRequests;
-import dev.fermata.core.view.Formats;
 import dev.fermata.core.view.Views;
 import java.util.List;
 import java.util.function.Consumer;

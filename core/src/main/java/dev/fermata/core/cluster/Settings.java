@@ -2,12 +2,12 @@ package dev.fermata.core.cluster;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
-import dev.fermata.core.view.Formats;
 import java.util.List;
 import java.util.function.Function;
 

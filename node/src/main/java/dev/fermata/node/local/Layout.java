@@ -2,7 +2,7 @@ package dev.fermata.node.local;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.fermata.core.view.Formats;
+import dev.fermata.core.port.Formats;
 import dev.fermata.node.process.NodeCommand;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.transport.Address;

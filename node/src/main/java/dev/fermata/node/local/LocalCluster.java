@@ -3,7 +3,7 @@ package dev.fermata.node.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import dev.fermata.core.view.Formats;
+import dev.fermata.core.port.Formats;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.PrivateFolders;
 import java.io.IOException;

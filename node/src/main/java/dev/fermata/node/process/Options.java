@@ -3,12 +3,12 @@ package dev.fermata.node.process;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.home.task.HomePolicy;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.ChangeRetention;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.shard.Shard;
-import dev.fermata.core.view.Formats;
 import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.SandboxPool;
 import dev.fermata.node.security.TextFiles;
@@ -187,13 +187,6 @@ final class Options {
       description = "The size limit on each shard's older changes. 0 is no limit.")
   long maxChangeBytes = Shard.Settings.DEFAULT_CHANGES.getMaxBytes();
 
-  @Option(
-      names = "--max-format",
-      paramLabel = "N",
-      description =
-          "Keeps the cluster from switching on a newer format, so an upgrade can be undone.")
-  int maxFormat = Formats.NEWEST;
-
   /**
    * Takes programs off their home's leader. No gain was found: on loopback a purchase took 7.8 to
    * 8.0 ms of CPU with it, and 7.5 to 8.4 ms without. It is off because on a real network it adds
@@ -351,14 +344,10 @@ final class Options {
     if (!id.matches("[A-Za-z0-9._-]{1,64}")) {
       throw new IllegalArgumentException("--id may have 1 to 64 letters, digits and any of ._-");
     }
-    if (maxFormat < Formats.OLDEST || maxFormat > Formats.NEWEST) {
-      throw new IllegalArgumentException(
-          "--max-format must be from %d to %d.".formatted(Formats.OLDEST, Formats.NEWEST));
-    }
     var self =
         NodeInfo.newBuilder()
             .setId(id)
-            .setMaxFormat(maxFormat)
+            .setMaxFormat(Formats.NEWEST)
             .setHttp(url())
             .setPeer(peer().toString())
             .setZone(zone())

@@ -2,6 +2,7 @@ package dev.fermata.node.transport;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
@@ -107,6 +108,8 @@ public final class Directory {
   Hello hello(String to, int lane, boolean bulk) {
     return Hello.newBuilder()
         .setJdk(JDK)
+        .setOldestFormat(Formats.OLDEST)
+        .setNewestFormat(Formats.NEWEST)
         .setCluster(cluster)
         .setFrom(self)
         .setTo(to)
@@ -134,6 +137,12 @@ public final class Directory {
     if (foreign) {
       return hello.getAddress();
     }
+    if (Formats.named(hello.getNewestFormat()) < Formats.OLDEST) {
+      throw new ProtocolException(whyNotAPeer("an earlier"));
+    }
+    if (hello.getOldestFormat() > Formats.NEWEST) {
+      throw new ProtocolException(whyNotAPeer("a later"));
+    }
     if (hello.getJdk() != JDK) {
       throw new ProtocolException(
           "it runs on JDK %d and this node on JDK %d, so a workflow might not replay alike on both. Stop all nodes, and start them all on one JDK"
@@ -150,6 +159,11 @@ public final class Directory {
       announced.put(from, hello.getAddress());
     }
     return from;
+  }
+
+  static String whyNotAPeer(String earlierOrLater) {
+    return "it runs %s release of Fermata, which cannot share a cluster with this one. Stop all nodes, and start them all with the later release"
+        .formatted(earlierOrLater);
   }
 
   /** Whether the sender is another node of this cluster. Any other sender may only gossip. */

@@ -6,8 +6,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.Packet;
-import dev.fermata.core.view.Formats;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,8 +38,8 @@ record Frame(Kind kind, byte[] body) {
   /** No text protocol begins with a byte that has these. */
   private static final int HIGH_BITS = 0xf0;
 
-  /** Names the oldest format that this node can talk to. */
-  private static final byte VERSION = (byte) (HIGH_BITS | Formats.OLDEST);
+  /** It is the same in all later releases, which name their formats in the hello. */
+  private static final byte VERSION = (byte) (HIGH_BITS | Formats.FIRST_ROLLING);
 
   private static final int HEAD_BYTES = 6;
   private static final Kind[] KINDS = Kind.values();
@@ -98,11 +98,9 @@ record Frame(Kind kind, byte[] body) {
   }
 
   private static String whyNotSpoken(int version) {
-    if (version < HIGH_BITS) {
-      return "it does not speak this version of Fermata's peer protocol";
-    }
-    return "it runs %s release of Fermata, which cannot share a cluster with this one. Stop all nodes, and start them all with the later release"
-        .formatted((byte) version < VERSION ? "an earlier" : "a later");
+    return version >= HIGH_BITS && (byte) version < VERSION
+        ? Directory.whyNotAPeer("an earlier")
+        : "it does not speak this version of Fermata's peer protocol";
   }
 
   /** Reads the next frame, or returns null if it is incomplete. Nothing is allocated until then. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
@@ -331,6 +332,17 @@ class TransportTest {
     assertThat(directory.admit(hello)).isEqualTo("b");
     assertThatThrownBy(() -> directory.admit(hello.toBuilder().setJdk(24).build()))
         .hasMessageContaining("it runs on JDK 24");
+  }
+
+  @Test
+  void aLaterReleaseIsAPeerWhileItTalksToThisFormat() throws ProtocolException {
+    var hello = new Directory("b", b.address).hello("a", 0, false).toBuilder();
+    var directory = new Directory("a", a.address);
+
+    hello.setOldestFormat(Formats.NEWEST).setNewestFormat(Formats.NEWEST + 100);
+    assertThat(directory.admit(hello.build())).isEqualTo("b");
+    assertThatThrownBy(() -> directory.admit(hello.setOldestFormat(Formats.NEWEST + 1).build()))
+        .hasMessageContaining("a later release");
   }
 
   @Test

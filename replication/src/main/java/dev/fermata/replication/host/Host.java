@@ -20,6 +20,10 @@ public final class Host {
   public final Timings timings;
   public final Disk disk;
   public final Settings settings;
+
+  /** The format that this build writes. */
+  public final int format;
+
   public final LogWriter writer;
   public final CopyBudget copies;
 
@@ -30,12 +34,13 @@ public final class Host {
   /** Starts high, so that a time of 0 means long ago. */
   private long now = 1_000_000;
 
-  public Host(String self, Loop loop, Disk disk, Settings settings) {
+  public Host(String self, Loop loop, Disk disk, Settings settings, int format) {
     this.self = self;
     this.loop = loop;
     this.timings = loop.timings();
     this.disk = disk;
     this.settings = settings;
+    this.format = format;
     this.writer = new LogWriter(loop, disk);
     this.copies = new CopyBudget(loop, settings.copyBytesPerSecond());
   }

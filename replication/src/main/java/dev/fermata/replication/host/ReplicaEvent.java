@@ -4,6 +4,8 @@ package dev.fermata.replication.host;
 public enum ReplicaEvent {
   /** This leader has added, promoted or removed a member of its group. */
   MEMBERS_CHANGED,
+  /** A leader has raised its group to the format of this release. */
+  FORMAT_RAISED,
   /** This replica has received the first chunk of another's state. */
   COPY_STARTED,
   /** This replica has received all of that state, and installs it. */

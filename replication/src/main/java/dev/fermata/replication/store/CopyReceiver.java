@@ -73,7 +73,8 @@ public final class CopyReceiver {
     this.complete = complete;
     lastSender = source;
     generation = host.uniqueNumber();
-    wanted = Fetch.newBuilder().setCopy(generation).setAtLeast(atLeast).build();
+    wanted =
+        Fetch.newBuilder().setCopy(generation).setAtLeast(atLeast).setFormat(host.format).build();
     beganAt = host.now();
     progressAt = beganAt;
     ask();
@@ -122,12 +123,14 @@ public final class CopyReceiver {
       return;
     }
     if (chunk.getLast()) {
-      complete.accept(
-          Lineage.head(lineage)
+      var head =
+          StateHead.newBuilder()
+              .setLineage(lineage)
+              .setFormat(chunk.getFormat())
               .setGeneration(generation)
               .setApplied(chunk.getApplied())
-              .setCopied(true)
-              .build());
+              .setCopied(true);
+      complete.accept(Lineage.convert(head.build(), host.format));
     } else {
       ByteString next = chunk.getKeysList().getLast().concat(LOWEST_BYTE);
       wanted = wanted.toBuilder().setNumber(chunk.getNumber() + 1).setFrom(next).build();

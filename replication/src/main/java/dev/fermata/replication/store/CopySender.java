@@ -74,8 +74,8 @@ public final class CopySender {
 
   private void begin(String receiver, Fetch first) {
     Disk.View view = host.disk.freezeState(group);
-    StateHead head = StateStore.headIn(view, group);
-    if (head == null || head.getApplied().getIndex() < first.getAtLeast()) {
+    StateHead head = StateStore.headIn(view, group, host.format);
+    if (head == null || !isOfUse(head, first)) {
       view.close();
       return;
     }
@@ -83,6 +83,13 @@ public final class CopySender {
     if (replaced != null) {
       replaced.drop();
     }
+  }
+
+  /** An earlier release gets a later one's state only once it will never lead the group again. */
+  private static boolean isOfUse(StateHead head, Fetch first) {
+    return head.getApplied().getIndex() >= first.getAtLeast()
+        && (head.getFormat() <= first.getFormat()
+            || head.getApplied().getFormat() > first.getFormat());
   }
 
   private void serve(String receiver, Copy copy, Fetch fetch) {
@@ -125,6 +132,7 @@ public final class CopySender {
             .setNumber(fetch.getNumber())
             .setApplied(copy.head.getApplied())
             .setLineage(copy.head.getLineage())
+            .setFormat(copy.head.getFormat())
             .setLast(true);
     long generation = copy.head.getGeneration();
     long[] bytes = {0};

@@ -358,11 +358,16 @@ public final class DurableLog {
     // Keeps a margin below the needed index, since a restarted replica's commit index is behind its
     // log.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
-    boolean tooLong =
-        (bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group))
-            || bytes > host.disk.spareBytes();
-    long needed = tooLong ? last() : Math.min(last(), wanted);
+    long needed = isTooLong() ? last() : Math.min(last(), wanted);
     trimUpTo(Math.min(flushed, needed - margin));
+  }
+
+  /** Whether a copy of the state would cost less than keeping this log. */
+  public boolean isTooLong() {
+    long bytes = head.getBytes();
+    return (bytes > MIN_GROWTH * host.settings.keptLogBytes()
+            && bytes > host.disk.roomForLog(group))
+        || bytes > host.disk.spareBytes();
   }
 
   public void trimUpTo(long index) {

@@ -113,6 +113,11 @@ public final class Recovery {
     return bootstraps;
   }
 
+  /** Whether the state is a copy to which nothing has been applied since. */
+  public boolean beginsFromACopy() {
+    return state.getCopied();
+  }
+
   /** What was found wrong, in words for an operator; empty if nothing. */
   public String damage() {
     return damage;

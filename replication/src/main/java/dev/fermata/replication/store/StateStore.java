@@ -43,6 +43,7 @@ public final class StateStore implements Store {
   private final int group;
   private final long generation;
   private final long lineage;
+  private final int format;
   private final Disk.Reader onDisk;
   private Overlay unsaved;
   private boolean saving;
@@ -60,25 +61,33 @@ public final class StateStore implements Store {
     this.group = group;
     generation = head.getGeneration();
     lineage = head.getLineage();
+    format = head.getFormat();
     onDisk = new OnDisk(host.disk.state(), this::failedRead);
     unsaved = new Overlay(onDisk);
     savedIndex = head.getApplied().getIndex();
     flushedIndex = savedIndex;
   }
 
-  /** A group's head, or null if it is missing or damaged. */
+  /** A group's head as it is stored, or null if it is missing or damaged. */
   public static @Nullable StateHead headIn(Disk.Reader state, int group) {
     try {
-      var head = Checksummed.open(state.get(Keys.head(group)), StateHead.parser());
-      return head == null ? null : Lineage.convert(head);
+      return Checksummed.open(state.get(Keys.head(group)), StateHead.parser());
     } catch (Disk.UnreadableException _) {
       return null;
     }
   }
 
+  /** The same, as a build of this format continues it. */
+  public static @Nullable StateHead headIn(Disk.Reader state, int group, int format) {
+    StateHead head = headIn(state, group);
+    return head == null ? null : Lineage.convert(head, format);
+  }
+
   /** The head of a state to which nothing has been applied. */
   public static StateHead genesis(Host host, List<String> initialMembers) {
-    return Lineage.head(GENESIS)
+    return StateHead.newBuilder()
+        .setLineage(Lineage.first(host.format))
+        .setFormat(host.format)
         .setGeneration(host.uniqueNumber())
         .setApplied(
             Point.newBuilder()
@@ -193,7 +202,7 @@ public final class StateStore implements Store {
 
   /** The head of the last save, or null if the disk has none of this generation. */
   public @Nullable StateHead savedHead() {
-    StateHead head = headIn(host.disk.state(), group);
+    StateHead head = headIn(host.disk.state(), group, host.format);
     return head != null && head.getGeneration() == generation ? head : null;
   }
 
@@ -213,6 +222,11 @@ public final class StateStore implements Store {
   /** See {@link Lineage}. */
   public long lineage() {
     return lineage;
+  }
+
+  /** Whether a later release has written it. It can then be copied, but not interpreted. */
+  public boolean isOfALaterRelease() {
+    return format > host.format;
   }
 
   public long savedIndex() {
@@ -274,7 +288,13 @@ public final class StateStore implements Store {
     if (closed) {
       return;
     }
-    var head = Lineage.head(lineage).setGeneration(generation).setApplied(applied).build();
+    var head =
+        StateHead.newBuilder()
+            .setLineage(lineage)
+            .setFormat(format)
+            .setGeneration(generation)
+            .setApplied(applied)
+            .build();
     changes.add(new Change.Put(Keys.head(group), Checksummed.seal(head)));
     Runnable readable =
         () -> {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.view.Formats;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryNode;
 import java.util.List;

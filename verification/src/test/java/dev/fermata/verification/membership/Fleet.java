@@ -7,6 +7,7 @@ import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.InitialView;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
@@ -166,7 +167,13 @@ final class Fleet {
 
   private Replicas replicasOf(Machine machine, MemoryLoop loop) {
     var id = machine.info.getId();
-    var replicas = new Replicas(id, loop, machine.disk.mount(loop), replication);
+    var replicas =
+        new Replicas(
+            id,
+            loop,
+            machine.disk.mount(loop),
+            replication,
+            Formats.named(machine.info.getMaxFormat()));
     if (tokenStore != null) {
       replicas.keepTokensIn(new TokenStore(tokenStore.on(loop), "", () -> "fleet", id));
     }

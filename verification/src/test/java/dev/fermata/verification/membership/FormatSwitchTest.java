@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.cluster.NodeState;
-import dev.fermata.core.view.Formats;
+import dev.fermata.core.port.Formats;
 import dev.fermata.memory.MemoryNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
