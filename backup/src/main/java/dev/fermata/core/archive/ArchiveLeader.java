@@ -319,7 +319,7 @@ public final class ArchiveLeader {
       if (round != null && round.request.getNumber() != request.getNumber()) {
         advancedAtMillis = loop.millis();
       }
-      shipper.prepare(request, router.view().getRequiredFormat());
+      shipper.prepare(request, router.format());
       round =
           new Round(
               request,
@@ -368,7 +368,7 @@ public final class ArchiveLeader {
                     part ->
                         reply.accept(
                             ArchiveResponse.newBuilder()
-                                .setSealed(part)
+                                .setSealed(part.toBuilder().setFormat(router.format()))
                                 .setWallMillis(loop.wallMillis())
                                 .build()),
                     why -> reply.accept(problem(why)));

@@ -17,6 +17,7 @@ import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.SealCut;
+import dev.fermata.core.schema.ShardCut;
 import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.view.ControlRequests;
 import java.util.ArrayList;
@@ -349,7 +350,9 @@ final class Cutter {
     } else if (view.getDeployedIn() != draft.getManifest().getDeployedIn()) {
       end("a program was deployed just then"); // A tail could need a program that the cut lacks.
     } else {
-      draft.getManifestBuilder().setFormat(view.getRequiredFormat());
+      // During an upgrade, some shards are ahead of the view.
+      var formats = draft.getShardsList().stream().mapToInt(ShardCut::getFormat);
+      draft.getManifestBuilder().setFormat(formats.reduce(view.getRequiredFormat(), Math::max));
       var cut = draft.build();
       use(archive -> archive.append(cut), created -> onAppended(cut, created));
     }

@@ -64,6 +64,12 @@ public final class Formats {
             .formatted(view.getCluster(), view.getRequiredFormat(), VERSION, maxFormat));
   }
 
+  /** The latest format that a majority of these voters have reached. */
+  public static int ofMost(Collection<NodeInfo> voters) {
+    int[] formats = voters.stream().mapToInt(NodeInfo::getMaxFormat).sorted().toArray();
+    return formats[(formats.length - 1) / 2];
+  }
+
   public static int readByAll(Collection<NodeInfo> nodes) {
     return nodes.stream().mapToInt(NodeInfo::getMaxFormat).min().orElse(0);
   }

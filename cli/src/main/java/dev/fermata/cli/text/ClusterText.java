@@ -20,7 +20,7 @@ public final class ClusterText {
     return Stream.of(
             nodes(cluster),
             slowNodes(cluster),
-            versions(cluster),
+            UpgradeText.of(cluster),
             cluster.path("readOnly").asBoolean()
                 ? "The cluster is READ-ONLY, until 'fermata read-only --undo'.\n"
                 : "",
@@ -87,24 +87,6 @@ public final class ClusterText {
     cluster.path("shards").forEach(shard -> groups.put("shard " + shard.path("id"), shard));
     groups.put("sequencer", cluster.path("sequencer"));
     return groups;
-  }
-
-  private static String versions(JsonNode cluster) {
-    var nodesByBuild = new TreeMap<String, List<String>>();
-    for (var node : cluster.path("nodes")) {
-      var build =
-          "Fermata %s, which reads up to format %s"
-              .formatted(Table.text(node.path("version")), node.path("maxFormat").asInt());
-      nodesByBuild.computeIfAbsent(build, _ -> new ArrayList<>()).add(node.path("id").asText());
-    }
-    var text = new StringBuilder();
-    nodesByBuild.forEach(
-        (build, nodes) ->
-            text.append(nodesByBuild.size() == 1 ? "All nodes" : String.join(", ", nodes))
-                .append(": " + build + ".\n"));
-    return nodesByBuild.isEmpty()
-        ? ""
-        : text + "Format %d is switched on.\n".formatted(cluster.path("format").asInt());
   }
 
   private static String nodes(JsonNode cluster) {

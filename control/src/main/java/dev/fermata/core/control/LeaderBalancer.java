@@ -2,7 +2,9 @@ package dev.fermata.core.control;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,8 +39,17 @@ final class LeaderBalancer {
   /** Whether each node that has shards can lead as many as the others. */
   private final boolean divideEvenly;
 
+  private final boolean releasesAreMixed;
+
   private LeaderBalancer(ViewBuilder draft) {
     this.draft = draft;
+    this.releasesAreMixed =
+        draft.nodes().stream()
+                .mapToInt(NodeInfo::getMaxFormat)
+                .map(Formats::named)
+                .distinct()
+                .count()
+            > 1;
     var shards = draft.groups().subList(1, draft.groups().size());
     long holders = shards.stream().flatMap(it -> it.getWantedList().stream()).distinct().count();
     this.divideEvenly = shards.size() % Math.max(1, holders) == 0;
@@ -62,6 +73,7 @@ final class LeaderBalancer {
       var leader = info.getPreferredLeader();
       if (info.getWantedList().contains(leader)
           && !draft.node(leader).getDraining()
+          && suitsRelease(leader, group)
           && suitsZones(leader, group)) {
         give(group, leader);
       } else {
@@ -136,13 +148,26 @@ final class LeaderBalancer {
   }
 
   private boolean canLead(String node, int group) {
-    return isAvailable(node) && suitsZones(node, group);
+    return isAvailable(node) && suitsRelease(node, group) && suitsZones(node, group);
+  }
+
+  /** During an upgrade, a group is led by the latest release that most of its voters run. */
+  private boolean suitsRelease(String node, int group) {
+    if (!releasesAreMixed) {
+      return true;
+    }
+    var voters = draft.group(group).getWantedList().stream().map(draft::node).toList();
+    return draft.node(node).getMaxFormat() == Formats.ofMost(voters);
   }
 
   private boolean suitsZones(String node, int group) {
     return draft.isInPreferredZone(node)
         || draft.group(group).getWantedList().stream()
-            .noneMatch(voter -> draft.isInPreferredZone(voter) && isAvailable(voter));
+            .noneMatch(
+                voter ->
+                    draft.isInPreferredZone(voter)
+                        && isAvailable(voter)
+                        && suitsRelease(voter, group));
   }
 
   private boolean isAvailable(String node) {

@@ -18,6 +18,7 @@ public record ClusterOverview(
    *
    * @param id the shard's number, or -1 for the control group
    * @param leader null if no replica says that it leads
+   * @param format that of the release which leads it, or 0 without a leader
    * @param census all zero without a leader
    * @param waiting for each replica that cannot serve, why not
    * @param damage for each replica whose state is damaged, what was found
@@ -26,6 +27,7 @@ public record ClusterOverview(
   public record Group(
       int id,
       @Nullable String leader,
+      int format,
       List<String> replicas,
       Census census,
       Map<String, String> waiting,

@@ -339,6 +339,7 @@ public final class LocalReplicas {
       var state = localReplica.log().report();
       report.setTerm(state.term()).setWaitingFor(state.waitingFor()).setVotes(state.votes());
       report.setAppliedIndex(state.appliedIndex()).setDamage(state.damage());
+      report.setFormat(router.format());
       report.setLeading(localReplica.reconciler().isLeading());
       report.setKeepsLead(localReplica.reconciler().keepsLead());
     }

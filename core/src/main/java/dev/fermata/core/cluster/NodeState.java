@@ -93,7 +93,8 @@ public final class NodeState {
     this.records = records;
     this.programs = new ProgramCache(settings.loader(), settings.budgets().heapBytes());
     this.listener = listener;
-    this.routing = new Router.Shared(timings, settings.shard().monitor());
+    this.routing =
+        new Router.Shared(timings, settings.shard().monitor(), settings.self().getMaxFormat());
     this.saved = converted(readRecord(records::read, self.getNode()), records);
     if (saved.hasView()) {
       listener.viewChanged(saved.getView());
@@ -105,13 +106,19 @@ public final class NodeState {
    * be called before any database is opened.
    */
   public static void checkFormat(NodeInfo self, Function<String, byte @Nullable []> records) {
-    var view = readRecord(records, self.getId()).getView();
+    var record = readRecord(records, self.getId());
+    var view = record.getView();
     ViewConverter.whyNot(view)
         .or(() -> Formats.whyTooOld(self.getMaxFormat(), view))
         .ifPresent(
             why -> {
               throw new IllegalStateException(why);
             });
+    if (record.getFilesFormat() > self.getMaxFormat()) {
+      throw new IllegalStateException(
+          "A later release has written files that this one cannot open. Nothing was changed. Start"
+              + " the node with that release, or go back on an empty folder.");
+    }
   }
 
   private static NodeRecord converted(NodeRecord found, NodeRecords records) {

@@ -152,7 +152,7 @@ final class ReplicaSurvey {
     if (!Views.isBootstrapped(view)) {
       var nobody =
           new ClusterOverview.Group(
-              -1, null, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
+              -1, null, 0, List.of(), Census.getDefaultInstance(), Map.of(), Map.of(), Map.of());
       return new ClusterOverview(view, nobody, List.of(), List.of());
     }
     var shards = IntStream.range(0, Groups.shardCount(view)).map(Groups::ofShard);
@@ -170,8 +170,10 @@ final class ReplicaSurvey {
     var waiting = byNode(group, ReplicaReport::getWaitingFor);
     var damage = byNode(group, ReplicaReport::getDamage);
     var census = censuses.getOrDefault(group, Census.getDefaultInstance());
+    var leader = leader(group);
+    int format = leader == null ? 0 : report(new Replica(group, leader)).getFormat();
     return new ClusterOverview.Group(
-        Groups.shardOfGroup(group), leader(group), replicas, census, waiting, damage, lag(group));
+        Groups.shardOfGroup(group), leader, format, replicas, census, waiting, damage, lag(group));
   }
 
   /** Maps each node to one text field of its replica's report, leaving out empty texts. */

@@ -83,6 +83,8 @@ public final class HistoryExporter<T> {
       end(
           new Outcome.Refused<>(
               Why.NOT_FOUND, "There is no workflow '" + first.getWorkflow() + "'."));
+    } else if (piece.getFormat() > router.format()) {
+      end(new Outcome.Unknown<>("Its home runs a later release. Ask a node that runs it too."));
     } else if (bytes > MAX_BYTES) {
       end(
           new Outcome.Refused<>(

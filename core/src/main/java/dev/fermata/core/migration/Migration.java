@@ -5,6 +5,7 @@ import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
@@ -127,6 +128,8 @@ final class Migration {
       release(found, () -> end(Kind.SKIPPED, ""));
     } else if (Stamps.isDeployedAfter(migrator.router.view(), status.getType(), options.stamp())) {
       release(found, () -> end(Kind.UNKNOWN, "Its type was deployed after this request began."));
+    } else if (Formats.named(found.getFormat()) != migrator.router.format()) {
+      release(found, () -> end(Kind.UNKNOWN, "Its home runs an earlier release than this node."));
     } else if (found.getCommitting() && !options.dryRun()) {
       migrator.loop.after(migrator.loop.timings().rpc().retryPauseMillis, this::attempt);
     } else {

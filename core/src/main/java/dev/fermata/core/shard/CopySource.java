@@ -213,7 +213,7 @@ final class CopySource {
       sending.add(
           shard.router.ask(
               Groups.ofShard(child),
-              Request.newBuilder().setCopy(piece).build(),
+              Request.newBuilder().setCopy(piece).setFormat(shard.router.format()).build(),
               response -> {
                 answers.add(response.getCopy());
                 if (answers.size() == pieces.size()) {

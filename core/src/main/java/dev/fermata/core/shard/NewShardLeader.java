@@ -45,6 +45,9 @@ final class NewShardLeader implements Server {
     var response = Response.newBuilder();
     if (request.hasCensus()) {
       reply.accept(response.setCensus(Census.newBuilder().addAllWithoutRoom(withoutRoom)).build());
+    } else if (request.hasCopy() && request.getFormat() > shard.router.format()) {
+      LOG.info("shard {}: the resharding waits until it runs its parent's release", shard.number);
+      reply.accept(response.setCopy(CopyProgress.getDefaultInstance()).build());
     } else if (request.hasCopy()) {
       serve(request.getCopy(), POLLS, progress -> reply.accept(response.setCopy(progress).build()));
     }

@@ -81,7 +81,7 @@ final class ShardLeader implements Server {
         new ShardAdmission(
             shard.scheduler, shard.log, home::flowOf, this::refusalOf, this::dispatch);
     gate = new WriteGate(shard, term, admission);
-    front = home.guarding(gate);
+    front = new ReleaseFilter(shard.router, home.guarding(gate));
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);
   }
 

@@ -352,6 +352,9 @@ final class Documents {
   private static void writeGroup(JsonGenerator json, ClusterOverview.Group group)
       throws IOException {
     json.writeStringField("leader", group.leader());
+    if (group.leader() != null) {
+      json.writeNumberField("format", group.format());
+    }
     writeTexts(json, "replicas", group.replicas());
     json.writeObjectFieldStart("lag");
     for (var replica : group.lag().entrySet()) {

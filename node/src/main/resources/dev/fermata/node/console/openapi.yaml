@@ -1713,7 +1713,7 @@ components:
                 type: [string, 'null']
                 description: Why the node is set aside, if it is. It then leads nothing and is not ready.
               version: { type: string, description: The version of Fermata that it runs. }
-              maxFormat: { type: integer, description: The newest format that it reads. }
+              maxFormat: { type: integer, description: The format that it writes. It reads all earlier ones. }
         shards:
           type: array
           items:
@@ -1737,6 +1737,7 @@ components:
       required: [leader, replicas, lag, waiting, damage]
       properties:
         leader: { type: [string, 'null'] }
+        format: { type: integer, description: The format of the release that leads it. Absent without a leader. }
         replicas: { $ref: '#/components/schemas/Texts' }
         lag:
           description: By node, how many log entries it has applied fewer than the furthest replica.

@@ -1,5 +1,6 @@
 package dev.fermata.core.rpc;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
@@ -37,14 +38,16 @@ public final class Router {
       Measurements measurements,
       StoppingNodes stopping,
       ArrivedAnswers arrivedAnswers,
-      Monitor monitor) {
-    public Shared(Timings timings, Monitor monitor) {
+      Monitor monitor,
+      int format) {
+    public Shared(Timings timings, Monitor monitor, int format) {
       this(
           new FailureDetector(timings),
           new Measurements(timings.detector()),
           new StoppingNodes(),
           new ArrivedAnswers(),
-          monitor);
+          monitor,
+          format);
     }
   }
 
@@ -55,6 +58,7 @@ public final class Router {
   private final int lane;
   private final Loop loop;
   private final Monitor monitor;
+  private final int format;
   private final Network network;
   private final FailureDetector detector;
   private final Pinger pinger;
@@ -66,7 +70,8 @@ public final class Router {
 
   /** A router that shares nothing with other lanes. */
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
-    this(self, lanes, lane, loop, network, new Shared(loop.timings(), Monitor.NONE));
+    this(
+        self, lanes, lane, loop, network, new Shared(loop.timings(), Monitor.NONE, Formats.NEWEST));
   }
 
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network, Shared shared) {
@@ -77,6 +82,7 @@ public final class Router {
     this.lane = lane;
     this.loop = loop;
     this.monitor = shared.monitor();
+    this.format = shared.format();
     this.network = network;
     this.detector = shared.detector();
     this.pinger = new Pinger(self, lane, lanes.count(), loop, network, shared);
@@ -255,7 +261,7 @@ public final class Router {
       String workflow, HomeRequest.Builder request, Consumer<HomeResponse> answered) {
     return ask(
         Groups.ofShard(homeOf(workflow)),
-        Request.newBuilder().setHome(request).build(),
+        Request.newBuilder().setHome(request).setFormat(format).build(),
         request.getAwait().getWaitMillis(),
         response -> answered.accept(response.getHome()));
   }
@@ -268,6 +274,11 @@ public final class Router {
         Request.newBuilder().setSpace(request).build(),
         holdMillis,
         response -> answered.accept(response.getSpace()));
+  }
+
+  /** The format of this node's build. A simulation mixes several. */
+  public int format() {
+    return format;
   }
 
   /** How many responses this lane has had from servers that {@link Server#holdsOutput}. */

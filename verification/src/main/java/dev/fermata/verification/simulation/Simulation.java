@@ -10,6 +10,7 @@ import dev.fermata.verification.checker.Checker;
 import dev.fermata.verification.checker.Limits;
 import dev.fermata.verification.history.History;
 import dev.fermata.verification.simulation.faults.FaultInjector;
+import dev.fermata.verification.simulation.faults.RollingUpgrade;
 import dev.fermata.verification.simulation.load.ArchiveClient;
 import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
@@ -64,8 +65,10 @@ public final class Simulation {
   private final BackupClient backup;
   private final @Nullable ArchiveClient archive;
   private final ReadOnlyPeriod readOnly;
+  private final boolean upgrades;
 
-  private Simulation(World world, ClusterShape shape) {
+  private Simulation(World world, ClusterShape shape, boolean upgrades) {
+    this.upgrades = upgrades;
     this.services = new Services(world);
     this.world = world;
     this.history = world.history();
@@ -111,7 +114,11 @@ public final class Simulation {
           script.hits(),
           world.counts());
     }
-    var simulation = new Simulation(world, ClusterShape.draw(SeededRandom.of(world), seed < 0));
+    var simulation =
+        new Simulation(
+            world,
+            ClusterShape.draw(SeededRandom.of(world), seed < 0),
+            RollingUpgrade.isPartOf(seed));
     LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);
   }
@@ -161,7 +168,8 @@ public final class Simulation {
     fleet.all().forEach(Computer::retire);
     world.beginAnotherHistory();
     var origin = last.getOrigin();
-    var restored = new SimulatedCluster(world, fleet.shape, services::seenFrom);
+    var restored =
+        new SimulatedCluster(world, fleet.shape, services::seenFrom, fleet.releases.usual());
     var newClients = new Clients(restored);
     services.moveTo(newClients);
     tenants.beforeRestore();
@@ -227,6 +235,9 @@ public final class Simulation {
     }
     if (fleet.shape.becomesReadOnly()) {
       readOnly.beginAfter(random.between(0, millis));
+    }
+    if (upgrades) {
+      new RollingUpgrade(fleet, clients).beginWithin(millis);
     }
     injectFaults(injector, millis);
   }

@@ -19,8 +19,8 @@ class FormatSwitchTest {
   @Test
   void nothingChangesWhileOneNodeCannotReadTheFormat() {
     restart("n1", NEXT);
-    restart("n2", NEXT);
     restart("n1", Formats.NEWEST);
+    restart("n2", NEXT);
     restart("n3", NEXT);
     fleet.scheduler.runFor(30_000);
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.home.task;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
@@ -11,6 +12,7 @@ import dev.fermata.core.schema.Wake;
 import dev.fermata.core.view.SlowStart;
 import dev.fermata.core.view.Views;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +52,10 @@ public final class WorkerPool {
   private final SlowStart slowStart;
 
   private View view = View.getDefaultInstance();
+
+  /** The home would refuse their appends. */
+  private Set<String> ofOtherReleases = Set.of();
+
   private Workers steady = Workers.NONE;
   private Workers spare = Workers.NONE;
   private Workers relievers = Workers.NONE;
@@ -91,7 +97,10 @@ public final class WorkerPool {
       chosen = slowStart.workerFor(hash, loop.millis());
     }
     var pinger = router.pinger();
-    return chosen != null && pinger.takesWork(chosen) && !pinger.isTooFar(chosen)
+    return chosen != null
+            && !ofOtherReleases.contains(chosen)
+            && pinger.takesWork(chosen)
+            && !pinger.isTooFar(chosen)
         ? chosen
         : router.self().getNode();
   }
@@ -119,6 +128,11 @@ public final class WorkerPool {
     }
     view = router.view();
     slowStart.see(view, loop.millis());
+    ofOtherReleases =
+        view.getNodesList().stream()
+            .filter(node -> Formats.named(node.getMaxFormat()) != router.format())
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
     var leaders =
         view.getGroupsList().stream()
             .map(GroupInfo::getPreferredLeader)
@@ -127,6 +141,7 @@ public final class WorkerPool {
     var others =
         view.getNodesList().stream()
             .filter(node -> Views.isInService(node) && node.getWorker())
+            .filter(node -> !ofOtherReleases.contains(node.getId()))
             .filter(node -> Views.isInPreferredZone(view, node))
             .filter(node -> !node.getId().equals(router.self().getNode()))
             .toList();

@@ -19,10 +19,12 @@ public final class AppliedLog {
   public final TicketWatch tickets;
   private final World world;
   private final PurgeLimit purges;
+  private final Releases releases;
   private final Map<Integer, List<Line>> lines = new HashMap<>();
   private final Map<Term, String> leaders = new HashMap<>();
 
-  AppliedLog(World world, PurgeLimit purges) {
+  AppliedLog(World world, PurgeLimit purges, Releases releases) {
+    this.releases = releases;
     this.purges = purges;
     this.world = world;
     this.tickets = new TicketWatch(world);
@@ -43,6 +45,7 @@ public final class AppliedLog {
       known.add(new Line(node, command, result));
       world.trace(() -> "%s group %d #%d %s".formatted(node, group, index, both(command, result)));
       purges.onApplied(group, command, result);
+      releases.onApplied(group, command, result);
       tickets.onApplied(group, command, result);
       PathDetector.of(command, result, path -> world.reach(path, node));
       return;
@@ -62,7 +65,8 @@ public final class AppliedLog {
     }
   }
 
-  void elected(String node, int group, long term) {
+  void elected(String node, int format, int group, long term) {
+    releases.onElected(group, format);
     var rival = leaders.put(new Term(group, term), node);
     if (rival != null) {
       world.fail(

@@ -10,6 +10,8 @@ public enum Check {
   ONE_LOG,
   /** A term has one leader. */
   ONE_LEADER,
+  /** A workflow runs only on the release of its home's leader, which never falls. */
+  ONE_RELEASE,
   /** Once the cluster is idle, the replicas of a group store the same. */
   ONE_STATE,
   /** A client is never told what contradicts an earlier answer, nor refused without cause. */

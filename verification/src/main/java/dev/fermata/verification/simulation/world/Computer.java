@@ -48,6 +48,7 @@ public final class Computer {
   private final Map<Integer, WatchedMachine<?, ?>> watchedMachines = new TreeMap<>();
   private MemoryRecords records = new MemoryRecords();
   private @Nullable MemoryNode process;
+  private int format;
   private long wallSkewMillis;
   private boolean retired;
   private boolean lostItsProof;
@@ -70,8 +71,12 @@ public final class Computer {
       return;
     }
     var shape = fleet.shape;
+    format = fleet.releases.of(id);
     var settings =
-        Settings.of(info, fleet.addresses(), shape.lanes(random))
+        Settings.of(
+                info.toBuilder().setMaxFormat(format).build(),
+                fleet.addresses(),
+                shape.lanes(random))
             .withRebuildAfterMillis(shape.rebuildAfterMillis())
             .withShard(
                 new Shard.Settings(shape.homes()).withStores(loop -> fleet.objects().on(loop)))
@@ -90,7 +95,13 @@ public final class Computer {
             loop ->
                 shape.stopsPrograms() ? SimulatedIsolation.on(loop, fleet::load) : Isolation.NONE);
     process.setReach(node -> reach.test(node));
+    fleet.releases.onStarted(process.lane(0).router().self(), format);
     fleet.onStarted(this);
+  }
+
+  /** The format of the release that was started last. */
+  public int format() {
+    return format;
   }
 
   private Logs replicasOn(MemoryLoop loop, long originMillis) {
@@ -100,7 +111,7 @@ public final class Computer {
         fleet.shape.tinyLogs()
             ? dev.fermata.replication.host.Settings.TINY
             : dev.fermata.replication.host.Settings.DEFAULT;
-    var replicas = new Replicas(id, loop, disk.mount(loop), limits);
+    var replicas = new Replicas(id, loop, disk.mount(loop), limits, format);
     replicas.countWith(this::onEvent);
     if (fleet.tokenStore != null) {
       replicas.keepTokensIn(new TokenStore(fleet.tokenStore.on(loop), "", () -> "cluster", id));
@@ -108,7 +119,7 @@ public final class Computer {
     if (fleet.shape.microsPerTask() > 0) {
       loop.slowDown(fleet.shape.microsPerTask());
     }
-    var watched = new WatchedLogs(id, replicas, fleet, watchedMachines);
+    var watched = new WatchedLogs(id, format, replicas, fleet, watchedMachines);
     return new MeteredLogs(watched, loop, fleet.world, fleet.shape.bounds());
   }
 
@@ -117,6 +128,8 @@ public final class Computer {
       fleet.world.reach(CoveragePoint.SUPERSEDED, id);
     } else if (event == ReplicaEvent.TOKEN_REDEEMED) {
       fleet.world.reach(CoveragePoint.TOKEN_REDEEMED, id);
+    } else if (event == ReplicaEvent.FORMAT_RAISED) {
+      fleet.world.reach(CoveragePoint.FORMAT_RAISED, id);
     } else if (event == ReplicaEvent.SURVIVORS_NAMED) {
       fleet.world.reach(CoveragePoint.SURVIVORS_NAMED, id);
     }

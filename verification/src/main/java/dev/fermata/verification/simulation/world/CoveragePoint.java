@@ -77,6 +77,7 @@ public enum CoveragePoint {
   SUPERSEDED,
   TOKEN_REDEEMED,
   SURVIVORS_NAMED,
+  FORMAT_RAISED,
   RESHARDED,
   SPLIT_BY_ITSELF,
   /** A consumer, an expiry and a schedule have done all their work. */

@@ -2,6 +2,7 @@ package dev.fermata.verification.simulation.world;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.LoadResult;
 import dev.fermata.core.schema.Origin;
@@ -29,6 +30,7 @@ public final class SimulatedCluster {
   public final Links links;
   public final AppliedLog appliedLog;
   public final PurgeLimit purges;
+  public final Releases releases;
   public final @Nullable MemoryObjects tokenStore;
 
   final MemoryNetwork network;
@@ -43,13 +45,20 @@ public final class SimulatedCluster {
 
   /** Starts the machines that the shape asks for. They are in no cluster yet. */
   public SimulatedCluster(World world, ClusterShape shape, Function<Loop, CallTransport> outside) {
+    this(world, shape, outside, Formats.NEWEST);
+  }
+
+  /** The same, with the release of this format. */
+  public SimulatedCluster(
+      World world, ClusterShape shape, Function<Loop, CallTransport> outside, int format) {
     this.world = world;
+    this.releases = new Releases(world, format);
     this.shape = shape;
     this.bounds = shape.bounds();
     this.outside = outside;
     this.purges = new PurgeLimit();
     this.links = new Links(world);
-    this.appliedLog = new AppliedLog(world, purges);
+    this.appliedLog = new AppliedLog(world, purges, releases);
     this.network = new MemoryNetwork(world.scheduler);
     this.outages = new Outages(this);
     this.tokenStore =

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record WatchedLogs(
     String node,
+    int format,
     Logs real,
     SimulatedCluster fleet,
     Map<Integer, WatchedMachine<?, ?>> watchedMachines)
@@ -59,7 +60,8 @@ record WatchedLogs(
         (log, store) -> {
           var appliedLog = fleet.appliedLog;
           var watchedMachine =
-              new WatchedMachine<>(node, group, appliedLog, log, store, limited(group, machines));
+              new WatchedMachine<>(
+                  node, format, group, appliedLog, log, store, limited(group, machines));
           var earlier = watchedMachines.put(group, watchedMachine);
           if (earlier != null && earlier.isReplacedBy(log, store)) {
             appliedLog.copied(node, group);

@@ -23,6 +23,7 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
   private static final byte[] COUNT = {(byte) 0xff};
 
   private final String node;
+  private final int format;
   private final int group;
   private final AppliedLog appliedLog;
   private final Log<C, R> log;
@@ -34,12 +35,14 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
 
   WatchedMachine(
       String node,
+      int format,
       int group,
       AppliedLog appliedLog,
       Log<C, R> log,
       Store store,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
     this.node = node;
+    this.format = format;
     this.group = group;
     this.appliedLog = appliedLog;
     this.log = log;
@@ -76,7 +79,7 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
   @Override
   public void lead(long term) {
     leading = true;
-    appliedLog.elected(node, group, term);
+    appliedLog.elected(node, format, group, term);
     machine.lead(term);
   }
 
@@ -122,7 +125,8 @@ public final class WatchedMachine<C, R> implements StateMachine<C, R> {
       return Optional.empty();
     }
     var witness =
-        new WatchedMachine<>("a witness", group, appliedLog, log, new MemoryStore(), machines);
+        new WatchedMachine<>(
+            "a witness", format, group, appliedLog, log, new MemoryStore(), machines);
     appliedLog.commands(group).forEach(command -> witness.apply((C) command));
     return Optional.of(witness);
   }
