@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
 import dev.fermata.continuations.runtime.Location;
 import dev.fermata.core.schema.Claim;
@@ -111,6 +112,11 @@ public final class Branch implements OwnChannels.Observer {
   private int timesFirstAsked;
   private @Nullable Map<Long, Integer> timesAsked;
 
+  /** The key of the last call whose request was hashed, and that hash. Neither is saved. */
+  private @Nullable ByteString hashedCall;
+
+  private long hashedRequest;
+
   Branch(int number, int parentNumber, long path, @Nullable Routine routine) {
     this.number = number;
     this.parentNumber = parentNumber;
@@ -135,6 +141,15 @@ public final class Branch implements OwnChannels.Observer {
   /** A sum of all {@link Outputs} that have led here. */
   long said() {
     return saidBefore + past.said();
+  }
+
+  /** The {@link Keys#request} of a call that it waits for. A key stands for one request. */
+  long requestOf(ByteString secret, Intent call) {
+    if (!call.getCall().equals(hashedCall)) {
+      hashedRequest = Keys.request(secret, call);
+      hashedCall = call.getCall();
+    }
+    return hashedRequest;
   }
 
   long nextChildPath() {

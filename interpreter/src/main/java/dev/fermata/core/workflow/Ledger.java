@@ -318,7 +318,7 @@ public final class Ledger {
     if (intent.getKind() == Intent.Kind.TIMER) {
       return facts.setIdentity(identityOfTimer(branch));
     }
-    return facts.setIdentity(Keys.request(secret, intent)).setQuestion(intent.getQuestion());
+    return facts.setIdentity(branch.requestOf(secret, intent)).setQuestion(intent.getQuestion());
   }
 
   private static long identityOfTimer(Branch branch) {

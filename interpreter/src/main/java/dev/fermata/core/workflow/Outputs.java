@@ -40,7 +40,7 @@ public final class Outputs {
   /** Notes a call that the branch begins to wait for. */
   void called(Branch branch, Intent call) {
     if (mayAsk(call)) {
-      long request = Keys.request(secret, call);
+      long request = branch.requestOf(secret, call);
       long output = Keys.mix(branch.lastCall, request);
       branch.lastCall = request;
       calls++;

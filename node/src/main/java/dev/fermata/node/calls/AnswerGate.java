@@ -60,7 +60,7 @@ final class AnswerGate {
     private Spool.@Nullable Entry onDisk;
     private int size;
     private int chargedBytes;
-    private boolean reserved;
+    private @Nullable Reservations reserved;
     private boolean asked;
     private boolean promised;
 
@@ -77,13 +77,15 @@ final class AnswerGate {
      * may always have one call.
      */
     boolean reserve() {
-      int own = reservations.getOrDefault(service, 0);
-      reserved = own == 0 || (long) (own + allReservations) * RESERVED_BYTES < reservableBytes();
-      if (reserved) {
-        reservations.put(service, own + 1);
-        allReservations++;
+      var own = reservations.computeIfAbsent(service, _ -> new Reservations());
+      if (own.count > 0
+          && (long) (own.count + allReservations) * RESERVED_BYTES >= reservableBytes()) {
+        return false;
       }
-      return reserved;
+      reserved = own;
+      own.count++;
+      allReservations++;
+      return true;
     }
 
     void append(ByteString more) throws IOException {
@@ -144,9 +146,11 @@ final class AnswerGate {
 
     /** Gives back all that it holds, and ends its waits with no callback. */
     void release() {
-      if (reserved) {
-        reserved = false;
-        reservations.computeIfPresent(service, (_, count) -> count == 1 ? null : count - 1);
+      if (reserved != null) {
+        if (--reserved.count == 0) {
+          reservations.remove(service);
+        }
+        reserved = null;
         allReservations--;
       }
       if (size <= UNCHARGED_BYTES) {
@@ -175,6 +179,11 @@ final class AnswerGate {
     }
   }
 
+  /** How many calls to one service have room on the disk. */
+  private static final class Reservations {
+    int count;
+  }
+
   /** The large answers of one service. */
   private static final class Service {
     final SequencedMap<Buffer, Runnable> waiting = new LinkedHashMap<>();
@@ -191,6 +200,7 @@ final class AnswerGate {
   }
 
   final ArrivedAnswers arrived;
+  final ArrivedAnswers.Holder holder;
   private final LaneLoop loop;
   private final MemoryBudget budget;
   private final Spool spool;
@@ -199,7 +209,7 @@ final class AnswerGate {
   private final Map<String, Service> services = new HashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeSmall = new LinkedHashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeLarge = new LinkedHashMap<>();
-  private final Map<String, Integer> reservations = new HashMap<>();
+  private final Map<String, Reservations> reservations = new HashMap<>();
   private int allReservations;
   private long reservableBytes;
   private long measureAtMillis = Long.MIN_VALUE;
@@ -208,6 +218,7 @@ final class AnswerGate {
 
   AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool, ArrivedAnswers arrived) {
     this.arrived = arrived;
+    this.holder = arrived.newHolder();
     this.loop = loop;
     this.budget = budget;
     this.spool = spool;

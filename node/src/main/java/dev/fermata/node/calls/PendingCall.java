@@ -51,7 +51,9 @@ final class PendingCall {
   @Nullable String accessToken;
 
   private final LaneLoop loop;
-  private final ArrivedAnswers arrived;
+  private final ArrivedAnswers.Holder holder;
+  private final String call;
+  private final boolean readsHeaders;
   private final Consumer<Result> then;
   private final long giveUpAtMillis;
   private final long staleAtMillis;
@@ -81,7 +83,9 @@ final class PendingCall {
     this.requestHeaders = requestHeaders;
     this.loop = loop;
     this.answer = gate.newBuffer(post.service());
-    this.arrived = gate.arrived;
+    this.holder = gate.holder;
+    this.call = post.call();
+    this.readsHeaders = post.http().getReadsHeaders();
     this.then = then;
     this.giveUpAtMillis =
         post.timeoutMillis() == 0 ? Long.MAX_VALUE : decidedAtMillis + post.timeoutMillis();
@@ -140,7 +144,7 @@ final class PendingCall {
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> all) {
     this.status = status;
     compressed = isCompressed(all);
-    boolean wanted = !Retries.isSuccess(status) || post.http().getReadsHeaders();
+    boolean wanted = !Retries.isSuccess(status) || readsHeaders;
     var headers = wanted ? recordable(all) : typeWithCharset(type);
     if (!headers.isEmpty()) {
       hold(Answer.newBuilder().addAllHeaders(headers).build().toByteString());
@@ -186,12 +190,8 @@ final class PendingCall {
       return;
     }
     over = true;
-    arrived.add(post.call());
-    answer.awaitPassage(
-        () -> {
-          report(response(mayBeCut));
-          loop.soon(() -> arrived.remove(post.call()));
-        });
+    var hold = holder.hold(call);
+    answer.awaitPassage(() -> report(response(mayBeCut), hold));
   }
 
   private Result response(Predicate<ByteString> mayBeCut) {
@@ -248,14 +248,20 @@ final class PendingCall {
   private void finish(Result result) {
     if (!over) {
       over = true;
-      report(result);
+      report(result, null);
     }
   }
 
-  private void report(Result result) {
-    invariant(!reported, "a call to %s got a second result", post.service());
+  private void report(Result result, ArrivedAnswers.Holder.@Nullable Hold hold) {
+    invariant(!reported, "the call %s got a second result", call);
     reported = true;
     answer.release();
-    loop.soon(() -> then.accept(result));
+    loop.soon(
+        () -> {
+          then.accept(result);
+          if (hold != null) {
+            hold.release();
+          }
+        });
   }
 }

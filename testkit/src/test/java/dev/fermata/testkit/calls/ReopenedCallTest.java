@@ -27,8 +27,7 @@ class ReopenedCallTest {
     // As a transport does while a whole response waits for room in the log.
     var arrived = cluster.lane().router().overdueCalls().arrived();
     var call = cluster.arrivals.getFirst().post().call();
-    arrived.add(call);
-    cluster.scheduler.after(18_000, () -> arrived.remove(call));
+    cluster.scheduler.after(18_000, arrived.newHolder().hold(call)::release);
     bank.put("stop", "stops", "{'id': 'o1'}", 1);
     cluster.pass(ofMinutes(9));
     assertThat(cluster.arrivals).hasSize(1);

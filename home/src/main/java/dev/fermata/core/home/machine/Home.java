@@ -284,7 +284,10 @@ public final class Home {
     if (existing != null) {
       return restart(existing, start);
     }
-    if (workflows.usedIds().forbid(start)) {
+    // The leader that gave this start its nonce has just looked.
+    boolean isKnownUnused =
+        command.getStartNonce() != 0 && workflows.isExpected(start.getWorkflow());
+    if (!isKnownUnused && workflows.usedIds().forbid(start)) {
       return refusal(Refusal.ID_USED);
     }
     var workflow = workflows.create(start, time);

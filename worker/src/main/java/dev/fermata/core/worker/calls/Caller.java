@@ -6,6 +6,7 @@ import dev.fermata.core.archive.DeedGate;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.WorkflowTimings;
+import dev.fermata.core.rpc.ArrivedAnswers;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
@@ -59,8 +60,20 @@ public final class Caller {
   /** A body that is truncated for its size has at least this much. */
   private static final int LEAST_OVERSIZED_BYTES = 900 << 10;
 
-  /** One call that the request with this nonce has given to this process. */
-  private record Grant(Group group, String trace, Intent intent, long nonce, boolean repeat) {}
+  /**
+   * One call that the request with this nonce has given to this process.
+   *
+   * @param name the hash of the call's own key, by which its home asks whether it is answered
+   */
+  private record Grant(
+      Group group, String trace, Intent intent, long nonce, boolean repeat, String name) {
+    Grant(Group group, String trace, Intent intent, long nonce, boolean repeat) {
+      this(group, trace, intent, nonce, repeat, IdempotencyKeys.of(intent.getCall()));
+    }
+  }
+
+  /** The answers to one workflow that will share a request. */
+  private record Batch(Input.Builder input, ArrivedAnswers.Holder.Hold hold) {}
 
   /**
    * The calls that one request has given to this process. A 202 does not let the program go on, so
@@ -69,7 +82,7 @@ public final class Caller {
   private final class Group {
     final String workflow;
     final long grantedAt = loop.millis();
-    final List<Answer> delayed = new ArrayList<>(0);
+    final List<Runnable> delayed = new ArrayList<>(0);
     Loop.@Nullable Timer timer;
     int unanswered;
 
@@ -77,14 +90,14 @@ public final class Caller {
       this.workflow = workflow;
     }
 
-    void report(Intent intent, Answer answer) {
+    void report(Grant grant, Answer answer) {
       unanswered--;
-      if (answer.getKind() != Answer.Kind.ACCEPTED || unanswered == 0 || !mayDelay(intent)) {
+      if (answer.getKind() != Answer.Kind.ACCEPTED || unanswered == 0 || !mayDelay(grant.intent)) {
         deliverDelayed();
-        deliver(workflow, answer);
+        deliver(grant, answer);
         return;
       }
-      delayed.add(answer);
+      delayed.add(() -> deliver(grant, answer));
       if (timer == null) {
         openRequests++;
         timer = loop.after(delayMillis(), this::deliverDelayed);
@@ -112,7 +125,7 @@ public final class Caller {
       if (timer != null) {
         timer.cancel();
         timer = null;
-        delayed.forEach(answer -> deliver(workflow, answer));
+        delayed.forEach(Runnable::run);
         delayed.clear();
         openRequests--;
       }
@@ -127,7 +140,8 @@ public final class Caller {
 
   private static final int SHARED_BYTES = 16 << 10;
 
-  private final Map<String, Input.Builder> arrived = new LinkedHashMap<>();
+  private final Map<String, Batch> arrived = new LinkedHashMap<>();
+  private final ArrivedAnswers.Holder holder;
   private final Set<Held> awaitingChecks = new LinkedHashSet<>();
   private final Router router;
   private final Loop loop;
@@ -151,6 +165,7 @@ public final class Caller {
   public Caller(Router router, Loop loop, CallTransport callTransport, MemoryBudget budget) {
     this.unlogged = budget.open(MemoryBudget.Use.UNLOGGED_ANSWERS);
     this.router = router;
+    this.holder = router.overdueCalls().arrived().newHolder();
     this.loop = loop;
     this.callTransport = callTransport;
     this.onceCalls = new OnceCalls(router, loop);
@@ -288,7 +303,7 @@ public final class Caller {
 
   /** Its home ignores this if the call is no longer that of this grant. */
   private void handBack(Grant grant) {
-    deliver(grant.group.workflow, answerOf(grant, CallTransport.Broken.STALE));
+    deliver(grant, answerOf(grant, CallTransport.Broken.STALE));
   }
 
   /**
@@ -327,18 +342,18 @@ public final class Caller {
     if (OnceDeeds.isRefused(grant.intent)) {
       // An earlier release has recorded it. It waits unsent until a migration makes it keyed.
       var why = OnceDeeds.explain(grant.intent.getHttp().getMethod());
-      grant.group.report(grant.intent, answerOf(grant, new CallTransport.Broken(why, true)));
+      grant.group.report(grant, answerOf(grant, new CallTransport.Broken(why, true)));
     } else if (baseUrl != null) {
       post(grant, baseUrl);
     } else if (grant.intent.getDetached()) {
       var unsent = new CallTransport.Broken("it has no address", true);
-      grant.group.report(grant.intent, answerOf(grant, unsent));
+      grant.group.report(grant, answerOf(grant, unsent));
     } else {
       var body =
           ByteString.copyFromUtf8(
               "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
                   .formatted(service, service));
-      grant.group.report(grant.intent, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
+      grant.group.report(grant, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
     }
   }
 
@@ -415,7 +430,7 @@ public final class Caller {
   private void post(Grant grant, String baseUrl) {
     var intent = grant.intent;
     var token = new ReplyToken(grant.group.workflow, IdempotencyKeys.subjectOf(intent));
-    var call = token.callName();
+    var call = intent.getCancelledCall().isEmpty() ? grant.name : token.callName();
     var post =
         new CallTransport.Post(
             intent.getService(),
@@ -456,14 +471,14 @@ public final class Caller {
       inFlight--;
       ended.run();
       var answer = answerOf(grant, result);
-      if (result.equals(CallTransport.Broken.SILENT)) {
+      if (CallTransport.Broken.SILENT.equals(result)) {
         var silence =
             answer.getAttempt().toBuilder()
                 .setSilence(true)
                 .setWaitedMillis(loop.millis() - beganAt);
         answer = answer.toBuilder().setAttempt(silence).build();
       }
-      grant.group.report(grant.intent, answer);
+      grant.group.report(grant, answer);
     };
   }
 
@@ -481,16 +496,23 @@ public final class Caller {
    * Sends an answer to its home. A workflow's answers that arrive in one turn of the event loop
    * share a request, a command and a wake.
    */
-  private void deliver(String workflow, Answer answer) {
+  private void deliver(Grant grant, Answer answer) {
     if (arrived.isEmpty()) {
       loop.soon(this::deliverArrived);
     }
-    var input = arrived.computeIfAbsent(workflow, _ -> Input.newBuilder().setWorkflow(workflow));
-    router.overdueCalls().arrived().add(IdempotencyKeys.of(answer.getCall()));
-    input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
-    if (answer.getSerializedSize() > SHARED_BYTES || input.getAnswersCount() == MAX_TOGETHER) {
+    var workflow = grant.group.workflow;
+    var batch = arrived.get(workflow);
+    if (batch == null) {
+      batch = new Batch(Input.newBuilder().setWorkflow(workflow), holder.hold(grant.name));
+      arrived.put(workflow, batch);
+    } else {
+      batch.hold.add(grant.name);
+    }
+    batch.input.addAnswers(answer).setArrivedWallMillis(loop.arrivalWallMillis());
+    if (answer.getSerializedSize() > SHARED_BYTES
+        || batch.input.getAnswersCount() == MAX_TOGETHER) {
       arrived.remove(workflow);
-      deliver(input);
+      deliver(batch);
     }
   }
 
@@ -499,18 +521,18 @@ public final class Caller {
     arrived.clear();
   }
 
-  private void deliver(Input.Builder input) {
-    var request = HomeRequest.newBuilder().setInput(input);
-    long bytes = request.getInput().getSerializedSize();
+  private void deliver(Batch batch) {
+    var input = batch.input.build();
+    var hold = batch.hold;
+    long bytes = input.getSerializedSize();
     unlogged.add(bytes);
-    var calls =
-        input.getAnswersList().stream().map(it -> IdempotencyKeys.of(it.getCall())).toList();
     Consumer<HomeResponse> recorded =
         _ -> {
           unlogged.add(-bytes);
-          calls.forEach(router.overdueCalls().arrived()::remove);
+          hold.release();
         };
-    router.askHome(input.getWorkflow(), request, counted(recorded));
+    router.askHome(
+        input.getWorkflow(), HomeRequest.newBuilder().setInput(input), counted(recorded));
   }
 
   /** Converts a call's result into a report for the home, which alone decides whether to retry. */
