@@ -3,6 +3,7 @@ package dev.fermata.core.worker;
 import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
@@ -58,7 +59,7 @@ final class ActiveRuns {
   private final MemoryBudget.Account memory;
 
   /** What each run is charged, oldest first. */
-  private final RunList charges = new RunList();
+  private final IntrusiveList<Run> charges = new IntrusiveList<>();
 
   private final Holdings<Namespace> holdings = new Holdings<>();
   private final Map<String, Waiting> waiting = new HashMap<>();
@@ -98,7 +99,7 @@ final class ActiveRuns {
   }
 
   void remove(Run run) {
-    if (charges.remove(run.asActive)) {
+    if (run.asActive.remove()) {
       memory.add(-run.asActive.value);
       holdings.add(Namespace.of(run.id), -run.asActive.value);
     }
@@ -116,7 +117,7 @@ final class ActiveRuns {
   boolean mustGiveWay(Run run) {
     return memory.isOverdrawn()
         && charges.size() > 2
-        && charges.first().run != run
+        && charges.first().item != run
         && !isAssured(run);
   }
 
@@ -139,7 +140,7 @@ final class ActiveRuns {
 
   /** Whether the run is one of those {@link #thatMayGiveWay}. */
   boolean mayGiveWay(Run run) {
-    return contains(run) && charges.first().run != run;
+    return contains(run) && charges.first().item != run;
   }
 
   /** All runs but the oldest, youngest first. */

@@ -5,6 +5,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Share;
 import dev.fermata.core.home.tables.Phase;
+import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
@@ -77,9 +78,9 @@ final class Run {
   final ClaimChecker checker;
   final ConflictRetry conflictRetry;
 
-  final RunList.Link asActive = new RunList.Link(this);
-  final RunList.Link asUnparked = new RunList.Link(this);
-  final RunList.Link asIdle = new RunList.Link(this);
+  final IntrusiveList.Link<Run> asActive = new IntrusiveList.Link<>(this);
+  final IntrusiveList.Link<Run> asUnparked = new IntrusiveList.Link<>(this);
+  final IntrusiveList.Link<Run> asIdle = new IntrusiveList.Link<>(this);
   Scheduling scheduling = Scheduling.UNQUEUED;
 
   /** The worker asks it to append its progress as soon as every branch waits. */

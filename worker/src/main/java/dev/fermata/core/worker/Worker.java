@@ -6,6 +6,7 @@ import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.Share;
 import dev.fermata.core.port.CallTransport;
+import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
@@ -56,10 +57,10 @@ public final class Worker {
    * The waiting runs that have progress to append, each with the time at which it began to wait.
    * Oldest first.
    */
-  private final RunList unparked = new RunList();
+  private final IntrusiveList<Run> unparked = new IntrusiveList<>();
 
   /** The idle runs, whose progress is all at their home. They are only a cache. */
-  private final RunList idle = new RunList();
+  private final IntrusiveList<Run> idle = new IntrusiveList<>();
 
   private final MemoryBudget.Account idleMemory;
 
@@ -290,7 +291,7 @@ public final class Worker {
   }
 
   void appending(Run run) {
-    unparked.remove(run.asUnparked);
+    run.asUnparked.remove();
   }
 
   void markIdle(Run run) {
@@ -317,7 +318,7 @@ public final class Worker {
   }
 
   private void leaveIdle(Run run) {
-    if (idle.remove(run.asIdle)) {
+    if (run.asIdle.remove()) {
       idleMemory.add(-run.memory.idleBytes);
     }
   }
@@ -328,13 +329,13 @@ public final class Worker {
     long room =
         memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
     while (idle.size() > 1 && memory.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
-      forget(idle.first().run);
+      forget(idle.first().item);
     }
   }
 
   void forget(Run run) {
     runs.remove(run.id, run);
-    unparked.remove(run.asUnparked);
+    run.asUnparked.remove();
     leaveIdle(run);
     leaveActive(run);
     run.stop();
@@ -346,8 +347,8 @@ public final class Worker {
     }
     admitSoon();
     while (isOlder(unparked, active.isSpent() ? 0 : loop.timings().workflow().parkAfterMillis)) {
-      var run = unparked.first().run;
-      unparked.remove(run.asUnparked);
+      var run = unparked.first().item;
+      run.asUnparked.remove();
       run.parkNow = true;
       schedule(run);
     }
@@ -356,11 +357,11 @@ public final class Worker {
     }
     shrinkIdle();
     while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().workflow().evictAfterMillis)) {
-      forget(idle.first().run);
+      forget(idle.first().item);
     }
   }
 
-  private boolean isOlder(RunList runsSince, long millis) {
+  private boolean isOlder(IntrusiveList<Run> runsSince, long millis) {
     return runsSince.size() > 0 && runsSince.first().value <= loop.millis() - millis;
   }
 }

@@ -188,8 +188,7 @@ final class AnswerLog {
     var fresh = new ArrayList<CallEntry>(entries.size());
     for (var entry : entries) {
       if (!entry.seen) {
-        entry.seen = true;
-        pages.changed(entry);
+        pages.seen(entry);
         fresh.add(entry);
       }
     }

@@ -1,6 +1,8 @@
 package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.home.tables.Unwrapped;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
 import dev.fermata.core.schema.CallFacts;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class CallEntry {
   /** A larger intent is not kept for the sake of its label. */
   private static final int MAX_LABEL_SOURCE_BYTES = 512;
+
+  static final byte[] NO_LABEL = {};
 
   final int number;
   final ByteString call;
@@ -68,7 +72,13 @@ final class CallEntry {
   /** Its key and kind, and whether it is a question or is waived, count only as other fields. */
   private CallFacts facts = CallFacts.getDefaultInstance();
 
-  private ByteString label = ByteString.EMPTY;
+  private byte[] label = NO_LABEL;
+
+  /**
+   * What {@link #writeTo} gives, encoded. It is kept only while there is no delivery, so that a
+   * write of a closed call reads nothing else. {@link CallPages#changed} drops it.
+   */
+  byte @Nullable [] row;
 
   /** What its label is yet to be made from. Most workflows end before anything needs one. */
   private @Nullable Intent labelSource;
@@ -145,10 +155,10 @@ final class CallEntry {
     question = latest.getQuestion();
     waived = latest.getWaived();
     if (!latest.getLabel().isEmpty()) {
-      label = latest.getLabel();
+      label = Unwrapped.of(latest.getLabel());
       labelSource = null;
     } else if (isDeed()
-        && label.isEmpty()
+        && label.length == 0
         && labelSource == null
         && delivery != null
         && delivery.hasIntent()) {
@@ -161,7 +171,7 @@ final class CallEntry {
 
   /** For a deed that has no delivery to keep its intent. */
   void labelAs(Intent deed) {
-    label = Descriptions.label(deed);
+    label = Unwrapped.of(Descriptions.label(deed));
   }
 
   /** For a deed: the last deed whose response may have led to it, or empty. */
@@ -170,22 +180,27 @@ final class CallEntry {
   }
 
   CallFacts allFacts() {
-    var all = facts.toBuilder().setCall(call).setKind(kind).setLabel(label());
+    var all =
+        facts.toBuilder()
+            .setCall(call)
+            .setKind(kind)
+            .setLabel(UnsafeByteOperations.unsafeWrap(label()));
     if (prepare != null) {
       all.setPrepare(prepare);
     }
     return all.setQuestion(question).setWaived(waived).build();
   }
 
-  ByteString label() {
+  /** Nobody may change the result. */
+  byte[] label() {
     if (labelSource != null) {
-      label = Descriptions.label(labelSource);
+      labelAs(labelSource);
       labelSource = null;
     }
     return label;
   }
 
-  static CallEntry fromStored(int number, Call call, ByteString label) {
+  static CallEntry fromStored(int number, Call call, byte[] label) {
     var key = call.hasAnswer() ? call.getAnswer().getCall() : call.getIntent().getCall();
     var entry =
         new CallEntry(
@@ -225,7 +240,7 @@ final class CallEntry {
     return entry;
   }
 
-  /** The stored form shares the answer and the intent, so a write copies neither. */
+  /** Writes all but its label and whether it is seen, which change while the rest stays. */
   void writeTo(Call.Builder stored) {
     stored.setKind(kind).setDeadline(deadline).setNotBefore(notBefore).setLastSender(lastSender);
     stored.setWaived(waived).setOwed(owed).setQuestion(question);
@@ -253,7 +268,7 @@ final class CallEntry {
     }
     if (answer != null) {
       stored.setAnswer(storedBytes > 0 ? answer.toBuilder().clearBody().build() : answer);
-      stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs).setSeen(seen);
+      stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs);
     }
     if (delivery != null) {
       delivery.write(stored);

@@ -2,6 +2,7 @@ package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fermata.core.home.tables.EncodedPage;
 import dev.fermata.core.home.tables.PageCoder;
 import dev.fermata.core.home.tables.Table;
 import dev.fermata.core.home.tables.Unwrapped;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,7 @@ final class CallPages {
   }
 
   /** Reads every entry, without large bodies. */
-  List<CallEntry> read(WorkflowRecord record, CallQueue queue) {
+  List<CallEntry> read(WorkflowRecord record, Outbox outbox) {
     var calls = new ArrayList<>(record.getCallsList());
     // Before there were pages, the record held every call.
     changedPages.set(0, pagesFor(calls.size()));
@@ -59,7 +59,7 @@ final class CallPages {
       calls.addAll(Stored.parse(CallPage.parser(), stored).getCallsList());
     }
     var entries = new ArrayList<CallEntry>(calls.size());
-    var coder = new PageCoder();
+    var coder = new PageCoder.Reader();
     for (var call : calls) {
       if (call.getSerializedSize() == 0) {
         free.set(numbered.size());
@@ -68,8 +68,7 @@ final class CallPages {
       }
       var entry = CallEntry.fromStored(numbered.size(), call, coder.readLabel(call));
       entry.delivery =
-          Delivery.read(
-              queue, workflow, entry.call, coder.withTerms(call), record.getStatus().hasEnding());
+          Delivery.read(outbox, entry.call, coder.withTerms(call), record.getStatus().hasEnding());
       if (entry.hasStoredRequest) {
         releaseRequest(entry);
       }
@@ -105,7 +104,26 @@ final class CallPages {
   }
 
   void changed(CallEntry entry) {
+    entry.row = null;
     changedPages.set(entry.number / PAGE_CALLS);
+  }
+
+  /** A worker has acted on the entry's answer. */
+  void seen(CallEntry entry) {
+    entry.seen = true;
+    changedPages.set(entry.number / PAGE_CALLS);
+    releaseAnswer(entry);
+  }
+
+  /**
+   * Encodes a call that has just got its answer, while its objects are in the CPU's cache. They
+   * would not be at its workflow's next write, nor at the one after that.
+   */
+  void closed(CallEntry entry) {
+    if (entry.delivery == null) {
+      entry.row = rowOf(entry).build().toByteArray();
+      var _ = entry.label();
+    }
   }
 
   /** The entry's answer with its body, wherever that is. */
@@ -137,23 +155,18 @@ final class CallPages {
     return storedPages > 0;
   }
 
-  /** Whether no command can change this stored call any more, once its workflow has ended. */
-  static boolean isClosed(Call call) {
-    return call.hasAnswer() && !call.hasDelivery();
-  }
-
-  /** Writes the changed pages, and puts the first in the record. */
-  void writeTo(WorkflowRecord.Builder record) {
+  /** Writes the changed pages, and returns the first, which belongs in the record. */
+  EncodedPage writeTo(WorkflowRecord.Builder record) {
     // Only the first page is sure to be written after the end, so only it may depend on that.
-    writePage(0, !record.getStatus().hasEnding(), record::addCalls);
+    var first = encode(0, WorkflowRecord.CALLS_FIELD_NUMBER, !record.getStatus().hasEnding());
     for (int page = 0; (page = changedPages.nextSetBit(page + 1)) > 0; ) {
-      var stored = CallPage.newBuilder();
-      writePage(page, true, stored::addCalls);
-      store.put(Table.CALL_PAGES.key(workflow, page), stored.build().toByteArray());
+      var stored = encode(page, CallPage.CALLS_FIELD_NUMBER, true);
+      store.put(Table.CALL_PAGES.key(workflow, page), stored.bytes().toByteArray());
     }
     changedPages.clear();
     storedPages = Math.max(0, pagesFor(numbered.size()) - 1);
     record.setCallPages(storedPages);
+    return first;
   }
 
   void delete() {
@@ -167,22 +180,32 @@ final class CallPages {
     storedPages = 0;
   }
 
-  private void writePage(int page, boolean withLabels, Consumer<Call> calls) {
-    var stored = Call.newBuilder();
-    var coder = new PageCoder();
+  private EncodedPage encode(int page, int field, boolean withLabels) {
+    var writer = new PageCoder.Writer(field);
     int end = Math.min(numbered.size(), (page + 1) * PAGE_CALLS);
     for (int number = page * PAGE_CALLS; number < end; number++) {
       var entry = numbered.get(number);
-      if (entry != null) {
-        separateRequest(entry);
-        separateAnswer(entry);
-        entry.writeTo(stored);
-        coder.shareTerms(stored);
-        coder.writeLabel(withLabels ? entry.label() : ByteString.EMPTY, stored);
+      if (entry == null) {
+        writer.addFreePlace();
+        continue;
       }
-      calls.accept(stored.build());
-      stored.clear();
+      var label = withLabels ? entry.label() : CallEntry.NO_LABEL;
+      if (entry.row == null) {
+        writer.add(rowOf(entry), entry.seen, label);
+      } else {
+        writer.addClosed(entry.row, entry.seen, label);
+      }
     }
+    return writer.finish();
+  }
+
+  /** Stores the entry's large bodies, and returns the rest. */
+  private Call.Builder rowOf(CallEntry entry) {
+    separateRequest(entry);
+    separateAnswer(entry);
+    var row = Call.newBuilder();
+    entry.writeTo(row);
+    return row;
   }
 
   /** Moves a large request from memory to a key of its own, or deletes one that is done with. */
@@ -208,7 +231,11 @@ final class CallPages {
       store.delete(Table.ANSWERS.key(workflow, entry.number));
     }
     entry.hasStoredAnswer = entry.storedBytes > 0;
-    if (entry.hasStoredAnswer && entry.seen && !body.isEmpty()) {
+    releaseAnswer(entry);
+  }
+
+  private static void releaseAnswer(CallEntry entry) {
+    if (entry.storedBytes > 0 && entry.seen && !entry.answer().getBody().isEmpty()) {
       entry.answer = entry.answer().toBuilder().clearBody().build();
     }
   }

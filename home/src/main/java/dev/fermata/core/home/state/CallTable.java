@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.home.tables.Answers;
+import dev.fermata.core.home.tables.EncodedPage;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.CallFacts;
@@ -56,14 +57,15 @@ public final class CallTable {
   final @Nullable DeedHistory deeds;
 
   private final CallPages pages;
-  private final CallQueue queue;
+  private final Outbox outbox;
   final String workflow;
   private final Map<ByteString, CallEntry> entries = HashMap.newHashMap(CallPages.PAGE_CALLS);
 
   CallTable(CallPages pages, CallQueue queue, WorkflowRecord record) {
     this.pages = pages;
-    this.queue = queue;
+
     workflow = record.getStatus().getWorkflow();
+    outbox = new Outbox(queue, workflow);
     boolean consumes = !record.getStart().getRun().getSeries().isEmpty();
     deeds =
         consumes || record.getStatus().hasSentKeys()
@@ -74,7 +76,7 @@ public final class CallTable {
             : null;
     participants = new Participants(this, pages);
     stopwatch = new Stopwatch(this, record);
-    var stored = pages.read(record, queue);
+    var stored = pages.read(record, outbox);
     for (var entry : stored) {
       participants.add(entry);
       entries.put(entry.call, entry);
@@ -136,6 +138,9 @@ public final class CallTable {
 
   /** The processes that are sending this workflow's calls. */
   public List<Owner> owners() {
+    if (!isSending()) {
+      return List.of();
+    }
     var owners = new ArrayList<Owner>(1);
     for (var entry : unanswered()) {
       var owner = entry.delivery == null ? null : entry.delivery.owner();
@@ -147,18 +152,21 @@ public final class CallTable {
   }
 
   boolean isSending() {
-    for (var entry : unanswered()) {
-      if (entry.delivery != null && entry.delivery.owner() != null) {
-        return true;
-      }
-    }
-    return false;
+    return outbox.isSending();
+  }
+
+  /** False only if no call is withheld. */
+  boolean mayWithhold() {
+    return outbox.hasFailed();
   }
 
   /**
    * The calls that the request with this nonce assigned to its sender, and that still need sending.
    */
   public List<Intent> givenBy(long nonce) {
+    if (!isSending()) {
+      return List.of();
+    }
     var intents = new ArrayList<Intent>();
     for (var entry : unanswered()) {
       if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
@@ -294,7 +302,7 @@ public final class CallTable {
       delivery.waitUntil(time);
       if (delivery.isEnding()) {
         var ending = delivery.intent();
-        queue.listener.prepareEnded(
+        outbox.queue.listener.prepareEnded(
             ending.getService(),
             ending.getCancelledCall(),
             delivery.kind() == CallReport.Kind.CONFIRM);
@@ -352,7 +360,7 @@ public final class CallTable {
   }
 
   Delivery newDelivery(Intent intent) {
-    var delivery = new Delivery(queue, workflow, intent);
+    var delivery = new Delivery(outbox, intent);
     if (deeds != null && !intent.getQuestion() && !intent.getDetached()) {
       delivery.askIn(deeds);
     }
@@ -431,6 +439,7 @@ public final class CallTable {
       participants.answered(entry, time);
       entry.delivery = delivery.isSpent() ? null : delivery;
     }
+    pages.closed(entry);
   }
 
   private void cancel(ByteString call, long time) {
@@ -576,10 +585,11 @@ public final class CallTable {
     pages.changed(entry);
   }
 
-  void writeTo(WorkflowRecord.Builder record) {
+  /** Returns the calls that belong in the record. */
+  EncodedPage writeTo(WorkflowRecord.Builder record) {
     answers.writeTo(record);
     stopwatch.writeTo(record);
-    pages.writeTo(record);
+    return pages.writeTo(record);
   }
 
   void leaveQueue() {
@@ -595,6 +605,7 @@ public final class CallTable {
     entries.clear();
     open.clear();
     detached.clear();
+    outbox.clear();
     answers.clear();
   }
 

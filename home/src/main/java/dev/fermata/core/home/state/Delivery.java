@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * or if its sender is lost before the home has let it go.
  */
 final class Delivery extends KeptIntent {
+  private final Outbox outbox;
   private final CallQueue queue;
   private final String workflow;
   private final ByteString call;
@@ -52,10 +53,11 @@ final class Delivery extends KeptIntent {
   private long grantedAt;
 
   /** A new call. {@link #send} or {@link #waitUntil} must follow. */
-  Delivery(CallQueue queue, String workflow, Intent intent) {
+  Delivery(Outbox outbox, Intent intent) {
     super(intent);
-    this.queue = queue;
-    this.workflow = workflow;
+    this.outbox = outbox;
+    this.queue = outbox.queue;
+    this.workflow = outbox.workflow;
     this.call = intent.getCall();
     this.detached = intent.getDetached();
   }
@@ -64,8 +66,7 @@ final class Delivery extends KeptIntent {
    * Reads a stored delivery. Returns null for a timer, a memo, or an answered call that has no
    * delivery state.
    */
-  static @Nullable Delivery read(
-      CallQueue queue, String workflow, ByteString call, Call stored, boolean ended) {
+  static @Nullable Delivery read(Outbox outbox, ByteString call, Call stored, boolean ended) {
     boolean sendable =
         stored.getKind() == Intent.Kind.ONCE || stored.getKind() == Intent.Kind.KEYED;
     boolean closed = stored.hasAnswer() && !stored.hasDelivery();
@@ -74,11 +75,11 @@ final class Delivery extends KeptIntent {
     }
     var state = stored.hasDelivery() || closed ? stored.getDelivery() : beforeQueues(stored, ended);
     var intent = stored.getIntent().toBuilder().setCall(call).setKind(stored.getKind());
-    var delivery = new Delivery(queue, workflow, intent.setDetached(state.getDetached()).build());
+    var delivery = new Delivery(outbox, intent.setDetached(state.getDetached()).build());
     if (!stored.hasIntent()) {
       delivery.intent = Intent.getDefaultInstance();
     }
-    delivery.stage = state.getStage();
+    delivery.moveTo(state.getStage());
     delivery.generation = state.getGeneration();
     delivery.due = state.getDue();
     delivery.past = PastSends.read(state, stored.getFirstSentWallMillis());
@@ -575,7 +576,7 @@ final class Delivery extends KeptIntent {
   }
 
   private void enter(Stage next, long time) {
-    stage = next;
+    moveTo(next);
     due = time;
     generation++;
     owner = null;
@@ -586,6 +587,11 @@ final class Delivery extends KeptIntent {
     if (isRefusedForNow()) {
       queue.add(refusedSection(), intent.getService(), due, workflow, this);
     }
+  }
+
+  private void moveTo(Stage next) {
+    outbox.moved(stage, next);
+    stage = next;
   }
 
   private @Nullable Section section() {

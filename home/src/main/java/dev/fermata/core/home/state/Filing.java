@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where and how its home keeps a workflow: what the store and the indexes hold of it, and how long
- * it stays in memory and on disk.
+ * it stays on disk.
  *
  * <p>Invariant: a change here raises no revision, so it fences no worker.
  */
@@ -23,12 +23,6 @@ final class Filing {
 
   /** What the store holds as its entry in the {@link StartIndex}. */
   StartIndex.@Nullable Entry storedIndexEntry;
-
-  /** The number of the save after which it was last used. */
-  long usedAt;
-
-  /** The number of the save after which it was last written. */
-  long writtenAt = -1;
 
   /** Whether it is one of the {@code UnindexedWorkflows}. */
   boolean unindexed;

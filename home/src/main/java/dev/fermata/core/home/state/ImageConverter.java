@@ -52,9 +52,7 @@ public final class ImageConverter {
     var record = Stored.parse(WorkflowRecord.parser(), value);
     if (value.length > WorkflowTable.MAX_RECORD_BYTES) {
       // It has no pages yet, so it can be read before the keys that follow it are restored.
-      store.put(
-          key,
-          new WorkflowState(store, workflows.callQueue(), record).write().build().toByteArray());
+      store.put(key, new WorkflowState(store, workflows.callQueue(), record).write().toByteArray());
     }
     if (!record.getUnindexed()) {
       var entry = StartIndex.Entry.of(record.getStatus(), record.getStart().getProgram());

@@ -20,6 +20,9 @@ record WithheldDeeds(CallTable table) {
   void review(long time) {
     var deeds = table.deeds;
     boolean owesLess = deeds != null && deeds.takeNews();
+    if (!table.mayWithhold()) {
+      return;
+    }
     for (var entry : table.open) {
       if (deeds != null
           && owesLess

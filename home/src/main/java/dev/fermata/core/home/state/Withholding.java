@@ -116,6 +116,9 @@ public final class Withholding {
   /** Why a workflow must pause because of a deed that is withheld, or null. */
   static @Nullable Paused pauseOf(WorkflowState workflow) {
     var calls = workflow.calls();
+    if (!calls.mayWithhold()) {
+      return null;
+    }
     Intent outOfTurn = null;
     for (var entry : calls.open) {
       var cause = entry.delivery == null ? null : entry.delivery.withheldFor();

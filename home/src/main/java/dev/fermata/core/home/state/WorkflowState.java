@@ -71,6 +71,7 @@ public final class WorkflowState {
   private List<Start> children;
   final Receipts receipts;
   final Filing filing;
+  final WorkflowCache.Slot slot = new WorkflowCache.Slot(this);
 
   private Phase phase;
   private OperatorFence operatorFence;
@@ -592,7 +593,7 @@ public final class WorkflowState {
   }
 
   /** Writes what has changed under keys of its own, and returns the record that refers to it. */
-  WorkflowRecord.Builder write() {
+  EncodedRecord write() {
     var record =
         WorkflowRecord.newBuilder()
             .setStatus(status())
@@ -621,9 +622,9 @@ public final class WorkflowState {
     operatorFence.writeTo(record);
     chronicle.writeTo(record);
     journal.outline(record);
-    calls.writeTo(record);
+    var firstCalls = calls.writeTo(record);
     largeFields.write(record);
-    return record;
+    return new EncodedRecord(record, firstCalls);
   }
 
   /** Deletes what a purged workflow still has under keys of its own. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import dev.fermata.core.home.tables.AnnouncedChildren;
 import dev.fermata.core.home.tables.HistorySegments;
 import dev.fermata.core.home.tables.Inputs;
@@ -13,7 +14,6 @@ import dev.fermata.core.home.tables.UnindexedWorkflows;
 import dev.fermata.core.home.tables.UsedIds;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
-import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
@@ -23,12 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -43,15 +40,6 @@ import org.jspecify.annotations.Nullable;
  * keep its id and not the object.
  */
 public final class WorkflowTable {
-  private static final int SAVES_IN_MEMORY = 10;
-  private static final int MAX_UNCHANGED_IN_MEMORY = 5_000;
-
-  /** Workflows up to this size are limited only by their number. */
-  private static final int SMALL_BYTES = 2 << 10;
-
-  /** The last large workflows that were used stay, since the current command may hold them. */
-  private static final int MIN_LARGE_IN_MEMORY = 4;
-
   /**
    * A restored record above this size is in the old format without pages. This version writes no
    * record as large.
@@ -75,25 +63,10 @@ public final class WorkflowTable {
   private final AnnouncedChildren announced;
   private final UsedIds usedIds;
   private final Restores restores;
-  private final Map<String, WorkflowState> inMemory = new LinkedHashMap<>(16, 0.75f, true);
-  private final Set<WorkflowState> changed = new LinkedHashSet<>();
-
-  /**
-   * The changed workflows that may be written before the next save, each with the time of its last
-   * change.
-   */
-  private final SequencedMap<WorkflowState, Long> recentlyChanged = new LinkedHashMap<>();
+  private final WorkflowCache cache = new WorkflowCache(this::write);
 
   /** The ids that {@link #expect} has found unused, so that their starts need not read again. */
   private final Set<String> expected = new HashSet<>();
-
-  /** The sizes of the large workflows in memory, least recently used first. */
-  private final Map<String, Long> large = new LinkedHashMap<>(16, 0.75f, true);
-
-  private long largeBytes;
-  private LongSupplier maxLargeBytes = () -> Long.MAX_VALUE;
-
-  private long saves;
 
   public WorkflowTable(Store store) {
     this(store, _ -> true);
@@ -116,7 +89,7 @@ public final class WorkflowTable {
 
   /** Bounds the cache in bytes. What is cached has no effect on what a save leaves in the store. */
   public void limitCache(LongSupplier maxBytes) {
-    maxLargeBytes = maxBytes;
+    cache.limit(maxBytes);
   }
 
   public Pins pins() {
@@ -182,7 +155,7 @@ public final class WorkflowTable {
 
   /** The flow that a workflow named when it last parked, or 0 if it is not in memory. */
   public int flowOf(String id) {
-    var workflow = inMemory.get(id);
+    var workflow = cache.peek(id);
     return workflow == null ? 0 : workflow.flow();
   }
 
@@ -212,7 +185,7 @@ public final class WorkflowTable {
   }
 
   private @Nullable WorkflowState findStored(String id) {
-    var workflow = inMemory.get(id);
+    var workflow = cache.use(id);
     if (workflow == null) {
       var stored = expected.contains(id) ? null : store.get(Table.RECORDS.key(id));
       if (stored == null) {
@@ -220,14 +193,8 @@ public final class WorkflowTable {
       }
       workflow = load(Stored.parse(WorkflowRecord.parser(), stored));
       workflow.filing.storedIndexEntry = workflow.filing.unindexed ? null : workflow.indexEntry();
-      evictOneIfFull();
-      inMemory.put(id, workflow);
-      weigh(workflow, stored.length);
-      shrink(false);
-    } else if (!large.isEmpty()) {
-      var _ = large.get(id); // Marks it as used.
+      cache.addLoaded(workflow, stored.length);
     }
-    workflow.filing.usedAt = saves;
     return workflow;
   }
 
@@ -249,10 +216,9 @@ public final class WorkflowTable {
     workflow.filing.knownRestore = restores.knownTo(start);
     workflow.filing.firstKnownRestore =
         start.getHasRestoredKeys() ? 0 : workflow.filing.knownRestore;
-    workflow.filing.usedAt = saves;
+
     expected.remove(workflow.id());
-    inMemory.put(workflow.id(), workflow);
-    weigh(workflow, 0);
+    cache.addNew(workflow);
     changed(workflow, time);
     return workflow;
   }
@@ -275,9 +241,7 @@ public final class WorkflowTable {
       }
       var workflow = Objects.requireNonNull(findStored(id));
       indexAtNextWrite(workflow);
-      changed.remove(workflow);
-      recentlyChanged.remove(workflow);
-      write(workflow);
+      cache.write(workflow);
     }
   }
 
@@ -307,19 +271,15 @@ public final class WorkflowTable {
     if (workflow.filing.unindexed && !workflow.isUnderWay()) {
       indexAtNextWrite(workflow);
     }
-    changed.add(workflow);
-    if (workflow.filing.writtenAt != saves) {
-      recentlyChanged.putLast(workflow, time);
-    }
+    cache.changed(workflow, time);
   }
 
   /**
    * Writes a workflow that has just become dormant at once, while it is still in the CPU's cache.
    */
   public void finished(WorkflowState workflow) {
-    if (changed.remove(workflow)) {
-      recentlyChanged.remove(workflow);
-      write(workflow);
+    if (cache.hasChanged(workflow)) {
+      cache.write(workflow);
     }
   }
 
@@ -329,21 +289,25 @@ public final class WorkflowTable {
    * many bytes purging its journal will free.
    */
   long archive(WorkflowState workflow, long segment) {
-    forget(workflow);
+    cache.remove(workflow);
     var record = prepare(workflow);
     long separateBytes = workflow.separateBytes();
-    var status = record.getStatus();
-    var history = record.clearStatus().build();
-    if (separateBytes == 0 && record.getCallsList().stream().allMatch(CallPages::isClosed)) {
-      workflow.filing.archived = true;
-      record =
-          WorkflowRecord.newBuilder()
-              .setDigest(Inputs.digest(workflow.start()))
-              .addAllReceipts(record.getReceiptsList())
-              .setHistory(histories.append(segment, history));
+    var key = Table.RECORDS.key(workflow.id());
+    var status = record.head().getStatus();
+    if (separateBytes > 0 || !record.calls().areClosed()) {
+      var whole = record.toByteArray();
+      store.put(key, whole);
+      int statusBytes =
+          CodedOutputStream.computeMessageSize(WorkflowRecord.STATUS_FIELD_NUMBER, status);
+      return whole.length - statusBytes + separateBytes;
     }
-    store.put(Table.RECORDS.key(workflow.id()), record.setStatus(status).build().toByteArray());
-    return history.getSerializedSize() + separateBytes;
+    workflow.filing.archived = true;
+    var history =
+        histories.append(segment, record.head().clearStatus().build(), record.calls().bytes());
+    var outcome = WorkflowRecord.newBuilder().setStatus(status).setHistory(history);
+    workflow.receipts.writeTo(outcome.setDigest(Inputs.digest(workflow.start())));
+    store.put(key, outcome.build().toByteArray());
+    return history.getLength();
   }
 
   /** Lets a post that has repeated its call's response be acknowledged after the purge too. */
@@ -364,19 +328,9 @@ public final class WorkflowTable {
     }
   }
 
-  /**
-   * Writes the workflows that have become idle. This does most of a save's work early and in small
-   * steps, since a save blocks its lane. A workflow is written this way at most once between two
-   * saves.
-   */
+  /** See {@link WorkflowCache#writeIdle}. */
   public void writeIdle(long time) {
-    while (!recentlyChanged.isEmpty()
-        && time - recentlyChanged.firstEntry().getValue() >= WorkflowTimings.IDLE_RECORD_MILLIS) {
-      var workflow = recentlyChanged.pollFirstEntry().getKey();
-      changed.remove(workflow);
-      write(workflow);
-    }
-    shrink(true);
+    cache.writeIdle(time);
   }
 
   public StartIndex startIndex() {
@@ -389,7 +343,7 @@ public final class WorkflowTable {
 
   /** The changed workflows, whose entries in the stored indexes may be out of date. */
   public List<WorkflowState> unwritten() {
-    return List.copyOf(changed);
+    return cache.unwritten();
   }
 
   /**
@@ -423,33 +377,23 @@ public final class WorkflowTable {
   }
 
   public Browsed browse(Browse browse) {
-    var notInIndex = new LinkedHashSet<>(changed);
+    var notInIndex = new LinkedHashSet<>(unwritten());
     unindexed.ids().map(this::findStored).filter(Objects::nonNull).forEach(notInIndex::add);
     return WorkflowListing.page(store, startIndex, notInIndex, browse);
   }
 
   public void save() {
-    writeChanged();
+    cache.save();
     suspendedIndex.save();
     unindexed.save();
     histories.save();
     callQueue.save();
-    saves++;
-    var oldestFirst = inMemory.values().iterator();
-    while (oldestFirst.hasNext()) {
-      var workflow = oldestFirst.next();
-      if (saves - workflow.filing.usedAt <= SAVES_IN_MEMORY) {
-        return;
-      }
-      oldestFirst.remove();
-      unweigh(workflow.id());
-    }
   }
 
   /** Drops the journal of a finished workflow that is not archived. */
   void purge(WorkflowState workflow) {
     if (!workflow.isPurged()) {
-      forget(workflow);
+      cache.remove(workflow);
       workflow.purge();
       write(workflow);
     }
@@ -458,7 +402,7 @@ public final class WorkflowTable {
   void purgeArchived(long segment, List<String> ids) {
     if (!ids.isEmpty()) {
       histories.delete(segment);
-      ids.forEach(this::uncache);
+      ids.forEach(cache::remove);
     }
   }
 
@@ -487,7 +431,7 @@ public final class WorkflowTable {
 
   /** Deletes a workflow whose journal has been purged. */
   void delete(WorkflowState workflow) {
-    forget(workflow);
+    cache.remove(workflow);
     workflow.delete();
     startIndex.update(workflow.filing.storedIndexEntry, null);
     store.delete(Table.RECORDS.key(workflow.id()));
@@ -495,92 +439,26 @@ public final class WorkflowTable {
 
   void deleteArchived(String id, long locator) {
     startIndex.deleteEnded(id, locator);
-    uncache(id);
+    cache.remove(id);
     store.delete(Table.RECORDS.key(id));
   }
 
-  private void forget(WorkflowState workflow) {
-    uncache(workflow.id());
-    changed.remove(workflow);
-    recentlyChanged.remove(workflow);
-  }
-
-  private void evictOneIfFull() {
-    if (inMemory.size() - changed.size() < MAX_UNCHANGED_IN_MEMORY) {
-      return;
-    }
-    var oldestFirst = inMemory.values().iterator();
-    var oldest = oldestFirst.next();
-    if (!changed.contains(oldest)) {
-      uncache(oldest.id());
-    }
-  }
-
-  /** Evicts large workflows until the rest fit. Changed ones can go only between commands. */
-  private void shrink(boolean mayWrite) {
-    if (large.size() <= MIN_LARGE_IN_MEMORY) {
-      return;
-    }
-    long excess = largeBytes - maxLargeBytes.getAsLong();
-    var evicted = new ArrayList<String>(0);
-    var oldestFirst = large.entrySet().iterator();
-    for (int left = large.size() - MIN_LARGE_IN_MEMORY; left > 0 && excess > 0; left--) {
-      var entry = oldestFirst.next();
-      if (mayWrite || !changed.contains(inMemory.get(entry.getKey()))) {
-        evicted.add(entry.getKey());
-        excess -= entry.getValue();
-      }
-    }
-    for (var id : evicted) {
-      var workflow = Objects.requireNonNull(inMemory.get(id));
-      if (changed.contains(workflow)) {
-        write(workflow);
-      }
-      forget(workflow);
-    }
-  }
-
-  private void weigh(WorkflowState workflow, int recordBytes) {
-    unweigh(workflow.id());
-    long bytes = recordBytes + workflow.loadedBytes();
-    if (bytes > SMALL_BYTES && inMemory.containsKey(workflow.id())) {
-      large.put(workflow.id(), bytes);
-      largeBytes += bytes;
-    }
-  }
-
-  private void unweigh(String id) {
-    var bytes = large.remove(id);
-    largeBytes -= bytes == null ? 0 : bytes;
-  }
-
-  private void uncache(String id) {
-    inMemory.remove(id);
-    unweigh(id);
-  }
-
-  private void writeChanged() {
-    changed.forEach(this::write);
-    changed.clear();
-    recentlyChanged.clear();
-  }
-
   private void write(WorkflowState workflow) {
-    var record = prepare(workflow).build().toByteArray();
+    var record = prepare(workflow).toByteArray();
     store.put(Table.RECORDS.key(workflow.id()), record);
     if (workflow.isDormant()) {
-      uncache(workflow.id());
+      cache.remove(workflow);
     } else {
-      weigh(workflow, record.length);
+      cache.weigh(workflow, record.length);
     }
   }
 
   /** Writes everything of a workflow except its record, and returns the record. */
-  private WorkflowRecord.Builder prepare(WorkflowState workflow) {
+  private EncodedRecord prepare(WorkflowState workflow) {
     if (!workflow.filing.unindexed) {
       index(workflow);
     }
-    workflow.filing.writtenAt = saves;
+
     return workflow.write();
   }
 

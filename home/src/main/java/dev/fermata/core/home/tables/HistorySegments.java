@@ -35,11 +35,14 @@ public final class HistorySegments {
   /**
    * Appends a history to a segment. The segment's number must never decrease from one call to the
    * next.
+   *
+   * @param calls more fields of the history, already encoded
    */
-  public SegmentSpan append(long number, WorkflowRecord history) {
+  public SegmentSpan append(long number, WorkflowRecord history, ByteString calls) {
     if (number != openNumber) {
       save();
-      var stored = stored(number);
+      // Only the first segment that it opens can have been begun before.
+      var stored = openNumber == NONE ? stored(number) : ByteString.EMPTY;
       openBytes = 0;
       reserve(stored.size());
       stored.copyTo(open, 0);
@@ -49,10 +52,12 @@ public final class HistorySegments {
         SegmentSpan.newBuilder()
             .setSegment(number)
             .setOffset(openBytes)
-            .setLength(history.getSerializedSize());
+            .setLength(history.getSerializedSize() + calls.size());
     reserve(span.getLength());
     try {
-      history.writeTo(CodedOutputStream.newInstance(open, span.getOffset(), span.getLength()));
+      var out = CodedOutputStream.newInstance(open, span.getOffset(), span.getLength());
+      history.writeTo(out);
+      out.writeRawBytes(calls);
     } catch (IOException e) {
       throw new Invariants.Broken("a history is larger than it says", e);
     }
