@@ -81,6 +81,11 @@ public final class Supervision {
     return !sandboxed && supervisor.hasStrikes(type);
   }
 
+  /** The workflow's type, or the empty string until it has been opened. */
+  public String type() {
+    return type;
+  }
+
   /** Whether a sandbox has stopped it early, so that it may have to wait long for another. */
   public boolean needsSecondTry() {
     return needsSecondTry;

@@ -3,7 +3,6 @@ package dev.fermata.core.worker;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.admission.Share;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.IntrusiveList;
@@ -36,8 +35,6 @@ public final class Worker {
     void convert(String workflow, long revision, Runnable tried);
   }
 
-  private static final int MAX_IDLE = 10_000;
-
   final Router router;
   final Loop loop;
   final Caller caller;
@@ -59,11 +56,7 @@ public final class Worker {
    */
   private final IntrusiveList<Run> unparked = new IntrusiveList<>();
 
-  /** The idle runs, whose progress is all at their home. They are only a cache. */
-  private final IntrusiveList<Run> idle = new IntrusiveList<>();
-
-  private final MemoryBudget.Account idleMemory;
-
+  private final IdleRuns idle;
   private final ActiveRuns active;
   private boolean admissionIsDue;
   private boolean leaving;
@@ -83,7 +76,7 @@ public final class Worker {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
-    this.idleMemory = scheduler.memory().open(MemoryBudget.Use.IDLE_RUNS);
+    this.idle = new IdleRuns(loop, scheduler.memory(), this::forget);
     this.active = new ActiveRuns(scheduler);
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
@@ -295,17 +288,13 @@ public final class Worker {
   }
 
   void markIdle(Run run) {
-    leaveIdle(run);
     leaveActive(run);
-    idle.add(run.asIdle, loop.millis());
-    run.memory.idleBytes = run.memory.heldBytes();
-    idleMemory.add(run.memory.idleBytes);
-    shrinkIdle();
+    idle.add(run);
   }
 
   private void activate(Run run) {
     if (!active.contains(run) && runs.get(run.id) == run) {
-      leaveIdle(run);
+      idle.wake(run);
       run.activeSince = loop.millis();
       run.hasProgressed = false;
       var _ = active.charge(run);
@@ -317,26 +306,10 @@ public final class Worker {
     admitSoon();
   }
 
-  private void leaveIdle(Run run) {
-    if (run.asIdle.remove()) {
-      idleMemory.add(-run.memory.idleBytes);
-    }
-  }
-
-  /** The newest stays, so that a workflow larger than the budget is not replayed at each step. */
-  private void shrinkIdle() {
-    var memory = scheduler.memory();
-    long room =
-        memory.share(MemoryBudget.Use.IDLE_RUNS) - memory.used(MemoryBudget.Use.ACTIVE_RUNS);
-    while (idle.size() > 1 && memory.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
-      forget(idle.first().item);
-    }
-  }
-
   void forget(Run run) {
     runs.remove(run.id, run);
     run.asUnparked.remove();
-    leaveIdle(run);
+    idle.remove(run);
     leaveActive(run);
     run.stop();
   }
@@ -355,10 +328,7 @@ public final class Worker {
     if (supervisor.isHeapLow()) {
       idle.toList().stream().filter(run -> run.supervision.isLarge()).forEach(this::forget);
     }
-    shrinkIdle();
-    while (idle.size() > MAX_IDLE || isOlder(idle, loop.timings().workflow().evictAfterMillis)) {
-      forget(idle.first().item);
-    }
+    idle.tick();
   }
 
   private boolean isOlder(IntrusiveList<Run> runsSince, long millis) {
