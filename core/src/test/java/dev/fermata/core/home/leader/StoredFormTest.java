@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Purge;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Start;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -43,6 +44,25 @@ class StoredFormTest {
     }
     assertThat(replica.written - before).isLessThan(500 * 4_000 * 3 / 2);
     assertThat(replica.history(ID).getAnswersList()).hasSize(500);
+  }
+
+  @Test
+  void theAnswersOfAFanOutShareKeysWheneverTheirWorkflowWasWritten() {
+    apply(start(10));
+    apply(HomeCommand.newBuilder().setAppend(asking(IntStream.range(0, 20), 10)));
+    var bodies = new ArrayList<ByteString>();
+    for (int call = 0; call < 20; call++) {
+      bodies.add(ByteString.copyFromUtf8(("quote " + call).repeat(300).substring(0, 2_000)));
+      var command = answer(call, Answer.Kind.VALUE, 0);
+      command.getInputBuilder().getAnswersBuilder(0).setBody(bodies.getLast());
+      apply(command);
+      if (call % 3 == 0) {
+        replica.restart();
+      }
+    }
+    replica.restart();
+    assertThat(replica.contents()).filteredOn(entry -> entry.startsWith("58")).hasSize(2);
+    assertThat(replica.history(ID).getAnswersList()).extracting(Answer::getBody).isEqualTo(bodies);
   }
 
   @Test

@@ -389,6 +389,7 @@ public final class Home {
       workflows.suspendedIndex().countRunning(-1);
       listener.ended(workflow);
     }
+    workflow.calls().packAnswers();
     workflows.changed(workflow, time);
     if (!wasFinished && workflow.isFinished()) {
       retention.finished(workflow, time);

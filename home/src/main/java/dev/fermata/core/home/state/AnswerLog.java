@@ -165,10 +165,7 @@ final class AnswerLog {
       count(entry, -1);
       answered.remove(entry);
       unseen.remove(entry);
-      entry.answer = null;
-      entry.storedBytes = 0;
-      entry.seen = false;
-      pages.changed(entry);
+      pages.dropAnswer(entry);
     }
   }
 

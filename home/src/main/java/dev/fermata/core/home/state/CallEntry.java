@@ -42,6 +42,11 @@ final class CallEntry {
 
   boolean hasStoredAnswer;
 
+  /** If not 0, the number of the pack that has its answer's body. See {@link AnswerPacks}. */
+  int pack;
+
+  int packOffset;
+  boolean awaitsPack;
   int answeredAs;
   boolean seen;
 
@@ -150,6 +155,10 @@ final class CallEntry {
     return Limits.bytesOf(answer) + (answer.getBody().isEmpty() ? storedBytes : 0);
   }
 
+  int bodyBytes() {
+    return storedBytes > 0 ? storedBytes : answer().getBody().size();
+  }
+
   void setFacts(CallFacts latest) {
     facts = latest;
     question = latest.getQuestion();
@@ -207,7 +216,10 @@ final class CallEntry {
             number, key.isEmpty() ? call.getCall() : key, call.getKind(), call.getDeadline());
     entry.waived = call.getWaived();
     entry.hasStoredRequest = call.getSeparateRequest();
-    entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0;
+    entry.hasStoredAnswer = call.getSeparateAnswerBytes() > 0 && call.getPack() == 0;
+    entry.pack = call.getPack();
+    entry.packOffset = call.getPackOffset();
+    entry.awaitsPack = call.getAwaitsPack();
     entry.owed = call.getOwed();
     entry.read = call.getRead();
     entry.reply = call.getReply();
@@ -269,6 +281,7 @@ final class CallEntry {
     if (answer != null) {
       stored.setAnswer(storedBytes > 0 ? answer.toBuilder().clearBody().build() : answer);
       stored.setSeparateAnswerBytes(storedBytes).setAnsweredAs(answeredAs);
+      stored.setPack(pack).setPackOffset(packOffset).setAwaitsPack(awaitsPack);
     }
     if (delivery != null) {
       delivery.write(stored);

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored form of one call table. Calls are numbered in the order of their intents, and stored
  * in pages, of which only the changed ones are written. A large request or answer is written once,
- * under a key of its own. So recording an answer costs its own bytes and one small page, however
- * many came before it. The first page is part of the workflow's record, which makes a small
- * workflow a single value.
+ * under a key of its own or in one of the {@link AnswerPacks}. So recording an answer costs its own
+ * bytes and one small page, however many came before it. The first page is part of the workflow's
+ * record, which makes a small workflow a single value.
  */
 final class CallPages {
   static final int PAGE_CALLS = 16;
@@ -35,6 +35,7 @@ final class CallPages {
 
   private final Store store;
   private final String workflow;
+  private final AnswerPacks packs;
 
   /** By number. The place of an evicted entry is null, until a new one takes it. */
   private final List<@Nullable CallEntry> numbered = new ArrayList<>();
@@ -46,6 +47,7 @@ final class CallPages {
   CallPages(Store store, String workflow) {
     this.store = store;
     this.workflow = workflow;
+    packs = new AnswerPacks(store, workflow);
   }
 
   /** Reads every entry, without large bodies. */
@@ -72,6 +74,7 @@ final class CallPages {
       if (entry.hasStoredRequest) {
         releaseRequest(entry);
       }
+      packs.add(entry);
       numbered.add(entry);
       entries.add(entry);
     }
@@ -115,11 +118,38 @@ final class CallPages {
     releaseAnswer(entry);
   }
 
+  /** Follows the answer to an open call. */
+  void closed(CallEntry entry) {
+    if (entry.bodyBytes() <= MAX_INLINE_BYTES || !packs.offer(entry)) {
+      encodeEarly(entry);
+    }
+  }
+
+  /** Must follow each command. */
+  void packAnswers(boolean expectsMore) {
+    var due = packs.takeDue(expectsMore);
+    if (due.size() > 1) {
+      packs.put(due, due.stream().map(entry -> answerOf(entry).getBody()).toList());
+    }
+    for (var entry : due) {
+      changed(entry);
+      encodeEarly(entry);
+    }
+  }
+
+  void dropAnswer(CallEntry entry) {
+    packs.remove(entry);
+    entry.answer = null;
+    entry.storedBytes = 0;
+    entry.seen = false;
+    changed(entry);
+  }
+
   /**
    * Encodes a call that has just got its answer, while its objects are in the CPU's cache. They
    * would not be at its workflow's next write, nor at the one after that.
    */
-  void closed(CallEntry entry) {
+  private void encodeEarly(CallEntry entry) {
     if (entry.delivery == null) {
       entry.row = rowOf(entry).build().toByteArray();
       var _ = entry.label();
@@ -129,9 +159,11 @@ final class CallPages {
   /** The entry's answer with its body, wherever that is. */
   Answer answerOf(CallEntry entry) {
     var answer = entry.answer();
-    return entry.storedBytes > 0 && answer.getBody().isEmpty()
-        ? answer.toBuilder().setBody(get(Table.ANSWERS, entry.number)).build()
-        : answer;
+    if (entry.storedBytes == 0 || !answer.getBody().isEmpty()) {
+      return answer;
+    }
+    var body = entry.pack > 0 ? packs.bodyOf(entry) : get(Table.ANSWERS, entry.number);
+    return answer.toBuilder().setBody(body).build();
   }
 
   int places() {
@@ -140,7 +172,7 @@ final class CallPages {
 
   /** Whether the record that was last written or read holds the whole table. */
   boolean isInRecord() {
-    if (isPaged()) {
+    if (isPaged() || !packs.isEmpty()) {
       return false;
     }
     for (var entry : numbered) {
@@ -164,6 +196,7 @@ final class CallPages {
       store.put(Table.CALL_PAGES.key(workflow, page), stored.bytes().toByteArray());
     }
     changedPages.clear();
+    packs.forgetLastRead();
     storedPages = Math.max(0, pagesFor(numbered.size()) - 1);
     record.setCallPages(storedPages);
     return first;
@@ -227,10 +260,10 @@ final class CallPages {
     if (entry.storedBytes == 0 && body.size() > MAX_INLINE_BYTES) {
       store.put(Table.ANSWERS.key(workflow, entry.number), Unwrapped.of(body));
       entry.storedBytes = body.size();
-    } else if (entry.storedBytes == 0 && entry.hasStoredAnswer) {
+    } else if ((entry.storedBytes == 0 || entry.pack > 0) && entry.hasStoredAnswer) {
       store.delete(Table.ANSWERS.key(workflow, entry.number));
     }
-    entry.hasStoredAnswer = entry.storedBytes > 0;
+    entry.hasStoredAnswer = entry.storedBytes > 0 && entry.pack == 0;
     releaseAnswer(entry);
   }
 
@@ -245,6 +278,7 @@ final class CallPages {
   }
 
   private void deleteBodies(CallEntry entry) {
+    packs.remove(entry);
     if (entry.hasStoredRequest) {
       store.delete(Table.REQUESTS.key(workflow, entry.number));
     }

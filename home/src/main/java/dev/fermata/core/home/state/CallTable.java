@@ -580,6 +580,11 @@ public final class CallTable {
     }
   }
 
+  /** Must follow each command. */
+  public void packAnswers() {
+    pages.packAnswers(isSending());
+  }
+
   /** Must follow every change of an entry, or the change may not be stored. */
   void changed(CallEntry entry) {
     pages.changed(entry);
