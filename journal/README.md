@@ -115,6 +115,7 @@ that was busy with other work; the pages say which.
 | [The manual's figures](figures-and-their-builds.md) | Which build each is of, and how they compare with earlier ones |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
+| [Where the time goes](where-the-time-goes.md) | Each phase of a purchase beside its limit, on 6 and 300 machines, and why the slowest were slow |
 | [Answers wait on disk](answers-on-disk.md) | A scratch file in place of five mechanisms that each lost calls |
 | [Fitting a container](fitting-a-container.md) | Bounds for the memory outside the heap, and what they cost |
 | [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |

@@ -18,6 +18,8 @@ def ticks_by_thread(pid: str) -> Counter[str]:
     for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
         try:
             name, rest = stat.read_text().split("(", 1)[1].rsplit(")", 1)
+            if name.startswith("lane"):
+                ticks["queued"] += int(stat.with_name("schedstat").read_text().split()[1]) // 10**7
         except OSError:
             continue
         user, system = rest.split()[11:13]

@@ -55,6 +55,7 @@ def usage(node, began, ended):
     lanes = [it for name, it in threads.items() if name.startswith("lane")]
     row = {"user": own_user, "kernel": own_system, "network and others": user + nice + system + irq + soft - own_user - own_system,
            "disk wait": disk, "stolen": steal, "idle": idle, "lanes": sum(lanes), "busiest lane": max(lanes, default=0),
+           "lanes wait for a core": threads.get("queued", 0),
            "compilers": sum(it for name, it in threads.items() if name.startswith(("C1", "C2"))),
            "collector": sum(it for name, it in threads.items() if name.startswith("Z")),
            "log syncing, share": rise("log_sync_seconds_total") / seconds,
