@@ -48,14 +48,23 @@ The price is one more read before each deposit, each record of a move and each n
 is created with content that means "nothing yet", and read again. Creating it before every read lost: a store that is full would then stop a cluster after a power cut.
 
 **A store that is marked late says "never moved"** for each group, until a leader has run with it and has repeated the group's last move. Former members on old disks can elect a leader in that time.
-A second reader found that the status of a waiting group advised exactly this: a new, marked store. No cure was built. These were weighed on paper:
+A second reader found that the status of a waiting group advised exactly this: a new, marked store. At first no cure was built. These were weighed on paper:
 
 | Option | Verdict |
 | --- | --- |
 | A missing record means "unknown", and every leader writes one | A store of an earlier release has no record for a group that never moved, so an upgrade after a reboot would wait for an operator. |
 | A store counts if it has any of the cluster's tokens | A former member that was only killed is proven, and can leave a token in the new store. Its peers' objects are also created by a refused read. |
 | The mark says whether the place was empty when it was marked | Sound, and the one to build. It needs the right to list, a record from every leader, and an exception for the folder that `up` makes at an upgrade. |
-| **Stop advising it, and state the limit** | Chosen for now. A group whose store is gone is started without one, where an operator vouches for each disk. It gets a new store once it has a leader. |
+| Stop advising it, and state the limit | Chosen at first. A group whose store is gone is started without one, where an operator vouches for each disk. It gets a new store once it has a leader. |
+
+**The cure, a round later,** is the third row without its listing. The mark that `mark-token-store` writes says "added", and such a store answers "unknown" for a group until a leader has introduced it.
+A group that is unknown is treated as one without a store. `OldDisksTest.andIfNoLeaderHasRunWithThatStoreYet` read the old data before.
+
+- Listing would not have told a used store from a new one: the store of a cluster that has never stopped or moved is empty too, and another cluster's objects may share it. So the operator says it, with `--used-before`, and the default is the safe one.
+- The first record of a move is not enough as an introduction. While nodes get the store one by one, a leader without it can still move the group. So the introduction is an object of its own, and a leader
+  writes it only when its view shows a store on all nodes, and after it has confirmed that it still leads.
+- `up` counts its folder as complete if the cluster is new, or has as many nodes as replicas.
+- What remains: a mark that `804cb734` wrote late looks like a founder's. Its leaders have repeated their last moves ever since, so that matters only if the cluster has not run with the store before it is upgraded.
 
 ## One replica
 

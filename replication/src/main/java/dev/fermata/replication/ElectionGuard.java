@@ -354,7 +354,8 @@ final class ElectionGuard {
     var starts = new HashSet<>(Set.of(guard.envelopes.start));
     granted.values().forEach(vote -> starts.add(vote.getStart()));
     grantingNonVoters.values().forEach(vote -> starts.add(vote.getStart()));
-    return guard.lastMove.allows(starts);
+    return guard.lastMove.allows(starts)
+        || (guard.lastMove.isUnknown() && membersThatMayHaveForgotten() <= 1);
   }
 
   /**

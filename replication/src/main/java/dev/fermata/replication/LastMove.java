@@ -5,6 +5,7 @@ import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Point;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ final class LastMove {
   private Set<Long> readFor = Set.of();
 
   private @Nullable Unrecorded unrecorded;
+
+  /** The end of the log with which this replica, as a leader, is to introduce its group. */
+  private @Nullable Candidacy introduction;
+
+  private boolean hasIntroduced;
+  private boolean isUnknown;
   private long asksAt;
   private boolean hasNews;
   private String trouble = "";
@@ -46,9 +53,23 @@ final class LastMove {
       then.run();
       return;
     }
+    unrecorded = new Unrecorded(leadership, committedEnd(), then);
+  }
+
+  /**
+   * Call on a leader that has confirmed its lead since all nodes had the store. No move that the
+   * store misses can then end after the log that is committed now.
+   */
+  void introduce() {
+    introduction = hasIntroduced ? null : committedEnd();
+  }
+
+  private Candidacy committedEnd() {
     Point applied = guard.owner.applied();
-    var end = Candidacy.newBuilder().setLast(applied.getIndex()).setLastTerm(applied.getTerm());
-    unrecorded = new Unrecorded(leadership, end.build(), then);
+    return Candidacy.newBuilder()
+        .setLast(applied.getIndex())
+        .setLastTerm(applied.getTerm())
+        .build();
   }
 
   /** Returns whether the store has answered since the last tick. */
@@ -57,6 +78,7 @@ final class LastMove {
     TokenStore store = host.tokenStore();
     if (store != null && leading != null) {
       continueToRecord(store, leading);
+      continueToIntroduce(store);
       passAfterAnAcceptedLoss(leading);
     }
     boolean answered = hasNews;
@@ -73,6 +95,18 @@ final class LastMove {
       move.then.run();
     } else if (beginsToAsk()) {
       store.recordMove(guard.group, move.end, this::learn, failureOf("the end of a move"));
+    }
+  }
+
+  private void continueToIntroduce(TokenStore store) {
+    if (introduction != null && beginsToAsk()) {
+      Runnable then =
+          () -> {
+            introduction = null;
+            hasIntroduced = true;
+            learn(recorded);
+          };
+      store.introduce(guard.group, introduction, then, failureOf("a new leader's notice"));
     }
   }
 
@@ -96,14 +130,24 @@ final class LastMove {
       return !isAheadOfTheLog();
     }
     if (beginsToAsk()) {
-      Consumer<Candidacy> then =
+      Consumer<Optional<Candidacy>> then =
           end -> {
-            readFor = starts;
-            learn(end);
+            learn(end.orElse(recorded));
+            isUnknown = end.isEmpty();
+            if (isUnknown) {
+              pause();
+            } else {
+              readFor = starts;
+            }
           };
       store.readLastMove(guard.group, then, failureOf("a unanimous vote"));
     }
     return false;
+  }
+
+  /** Whether the store, when it was last read, was too new to know of this group's moves. */
+  boolean isUnknown() {
+    return isUnknown;
   }
 
   boolean isAheadOfTheLog() {
@@ -135,7 +179,11 @@ final class LastMove {
         LOG.warn("Group {}: {} waits for the token store: {}", guard.group, waiter, why);
       }
       trouble = why;
-      asksAt = host.now() + host.timings.raft().leaderTimeoutMillis;
+      pause();
     };
+  }
+
+  private void pause() {
+    asksAt = host.now() + host.timings.raft().leaderTimeoutMillis;
   }
 }

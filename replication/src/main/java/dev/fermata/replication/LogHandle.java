@@ -228,6 +228,14 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void introduceToTokenStore() {
+    ProposalBatcher<C, R> batcher = batcher();
+    if (batcher != null && host.tokenStore() != null) {
+      batcher.introduceToTokenStore();
+    }
+  }
+
+  @Override
   public void noteDown(String voter) {
     changeMembers(membershipChanger -> membershipChanger.noteDown(voter));
   }

@@ -53,6 +53,10 @@ final class ProposalBatcher<C extends MessageLite, R> {
     guard.lastMove.record(leadership, () -> confirm(confirmed));
   }
 
+  void introduceToTokenStore() {
+    confirm(guard.lastMove::introduce);
+  }
+
   void changeMembers(Consumer<MembershipChanger> request) {
     request.accept(leadership.membershipChanger);
     sendSoon();

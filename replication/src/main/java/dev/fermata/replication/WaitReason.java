@@ -8,10 +8,10 @@ import java.util.List;
 /** Says why a running replica cannot serve yet, in words for an operator. */
 final class WaitReason {
   private static final String IF_STORE_IS_GONE =
-      "If the store is gone for good, start all nodes without --token-store, and do what they then ask. Give them a new store only once every shard has a leader, since a new one cannot tell old disks from current ones";
+      "If the store is gone for good, start all nodes without --token-store, and do what they then ask";
 
-  private static final String WITHOUT_A_STORE =
-      "There is no token store to ask, so an operator must decide. Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
+  private static final String OPERATOR_DECIDES =
+      "so an operator must decide. Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
 
   private WaitReason() {}
 
@@ -109,6 +109,10 @@ final class WaitReason {
       return "most replicas have lost data; restore their disks, or run 'fermata unsafe-trust-disk' on the best one left";
     }
     boolean lacksProof = guard.elections.lacksOnlyProof();
+    if (lacksProof && guard.lastMove.isUnknown() && guard.elections.silentVoters().isEmpty()) {
+      return "all replicas are up, but too few can prove that their disks are current. The token store is too new to know whether the group has moved, "
+          + OPERATOR_DECIDES;
+    }
     List<String> awaited = lacksProof ? guard.elections.silentVoters() : List.of();
     if (lacksProof && guard.host.tokenStore() == null) {
       return "a majority is up, but too few can prove that their disks are current"
@@ -116,7 +120,8 @@ final class WaitReason {
               ? ". "
               : "; no vote yet from %s. First bring each back, or start a blank node under the id of one that is gone for good. "
                   .formatted(String.join(", ", awaited)))
-          + WITHOUT_A_STORE;
+          + "There is no token store to ask, "
+          + OPERATOR_DECIDES;
     }
     if (guard.engine.voters().size() == 2 && !guard.elections.missingVoters().isEmpty()) {
       return "the group was replacing a voter, and needs both of %s. If one is gone for good, start a blank node under its id"

@@ -160,6 +160,12 @@ public interface Log<C, R> {
   default void repeatLastMove() {}
 
   /**
+   * On the leader, once every node that could lead later has the token store. A store that was
+   * added to the cluster vouches for no disk of this group until then.
+   */
+  default void introduceToTokenStore() {}
+
+  /**
    * On the leader, again and again while the view has a voter as down. With a token store, a bare
    * majority of three or five becomes the survivors, of which one can then reboot.
    */

@@ -34,6 +34,7 @@ public final class GroupReconciler {
     @Nullable PendingRequest pending;
     boolean eager;
     boolean viewIsFresh;
+    boolean hasIntroducedGroup;
     long reportedSince;
 
     /** When to tell the control group that the end of a move has still not been confirmed. */
@@ -138,6 +139,10 @@ public final class GroupReconciler {
     if (now.ticks++ == 0 && Views.hasEverMoved(info)) {
       log.repeatLastMove();
     }
+    if (!now.hasIntroducedGroup && allHaveATokenStore()) {
+      now.hasIntroducedGroup = true;
+      log.introduceToTokenStore();
+    }
     if (stopping || isSlowOrDraining()) {
       giveUpLead(log, now, info, stopping);
     }
@@ -152,6 +157,13 @@ public final class GroupReconciler {
     if (!stopping && !info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
+  }
+
+  private boolean allHaveATokenStore() {
+    var view = router.view();
+    return view.getNodesList().stream()
+        .filter(node -> node.getStorage() && !node.getTokenStore() && !node.getLost())
+        .allMatch(node -> Views.isRetired(view, node.getId()));
   }
 
   /** Carries out a move, or adds a voter again that an earlier release had dropped. */

@@ -16,10 +16,20 @@ public final class TokenStores {
 
   private TokenStores() {}
 
-  /** Marks the place at this URL as a token store, unless it is marked already. */
-  public static void mark(String url) {
+  /**
+   * Marks the place at this URL as a token store, unless it is marked already.
+   *
+   * @param missedNoMove whether it has a record of every move that its cluster has made
+   */
+  public static void mark(String url, boolean missedNoMove) {
     try {
-      TokenStoreMark.write(StoreClients.open(url), UUID.randomUUID().toString());
+      var store = StoreClients.open(url);
+      var id = UUID.randomUUID().toString();
+      if (missedNoMove) {
+        TokenStoreMark.write(store, id);
+      } else {
+        TokenStoreMark.writeAdded(store, id);
+      }
     } catch (ObjectStore.Unavailable e) {
       throw new IllegalStateException("Cannot mark the token store: " + e.getMessage(), e);
     }
@@ -27,9 +37,10 @@ public final class TokenStores {
 
   /**
    * Gives a local cluster a marked store in its folder, beside the nodes' data. A single node needs
-   * none, and nodes that name their own keep that.
+   * none, and nodes that name their own keep that. Nothing has moved in a cluster that is new, or in
+   * which every node has every replica.
    */
-  static ClusterFile provide(ClusterFile cluster, Path dir) {
+  static ClusterFile provide(ClusterFile cluster, Path dir, boolean isNew) {
     var nodes = cluster.nodes();
     if (cluster.replicas() == 1 || namesOne(nodes.getFirst().command())) {
       return cluster;
@@ -41,7 +52,7 @@ public final class TokenStores {
       throw new UncheckedIOException("Cannot make the folder " + folder + ": " + e, e);
     }
     var url = folder.toUri().toString();
-    mark(url);
+    mark(url, isNew || nodes.size() == cluster.replicas());
     var members = nodes.stream().map(node -> node.withOption(OPTION, url)).toList();
     return new ClusterFile(
         cluster.format(), cluster.id(), cluster.shards(), cluster.replicas(), members);

@@ -14,6 +14,7 @@ import dev.fermata.replication.disk.LogEnds;
 import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.StoredProxy;
 import dev.fermata.replication.schema.Survivors;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
  * a write that arrives late cannot bring back a token that has been spent. And what is absent from
- * a place counts for nothing unless the place has the {@link TokenStoreMark}.
+ * a place counts for nothing unless the place has the {@link TokenStoreMark}. A store that was added
+ * to an existing cluster says nothing of a group's moves until a leader has introduced the group.
  */
 public final class TokenStore implements TokenStoreSetup {
   public enum Verdict {
@@ -66,6 +68,8 @@ public final class TokenStore implements TokenStoreSetup {
 
   private static final Token NO_TOKEN = new Token("no token", StoredProxy.getDefaultInstance());
   private static final Candidacy NO_MOVE = Candidacy.getDefaultInstance();
+  private static final byte[] NOT_INTRODUCED = "not introduced\n".getBytes(UTF_8);
+  private static final byte[] INTRODUCED = "introduced\n".getBytes(UTF_8);
 
   private final ObjectStores stores;
   private final String url;
@@ -213,10 +217,47 @@ public final class TokenStore implements TokenStoreSetup {
         failed);
   }
 
-  /** Calls back with the end of the group's log after its last move, or with an empty one. */
-  public void readLastMove(int group, Consumer<Candidacy> then, Consumer<String> failed) {
+  /**
+   * Calls back with the end of the group's log after its last move, which is a default one if it
+   * has never moved. The result is empty if the store cannot know.
+   */
+  public void readLastMove(int group, Consumer<Optional<Candidacy>> then, Consumer<String> failed) {
     String name = lastMoveOf(group);
-    stores.use(url, store -> parseMove(read(store, name, Checksummed.seal(NO_MOVE))), then, failed);
+    String introduction = introductionOf(group);
+    stores.use(
+        url,
+        store ->
+            knowsTheGroup(store, introduction)
+                ? Optional.of(parseMove(read(store, name, Checksummed.seal(NO_MOVE))))
+                : Optional.empty(),
+        then,
+        failed);
+  }
+
+  /**
+   * Has a store that does not know the group yet count the log up to this end as its last move.
+   * Every later move must be recorded here.
+   */
+  public void introduce(int group, Candidacy end, Runnable then, Consumer<String> failed) {
+    String name = lastMoveOf(group);
+    String introduction = introductionOf(group);
+    stores.use(
+        url,
+        store -> {
+          if (knowsTheGroup(store, introduction)) {
+            return true;
+          }
+          raise(store, name, end);
+          return store.create(introduction, INTRODUCED)
+              || store.compareAndSet(introduction, NOT_INTRODUCED, INTRODUCED);
+        },
+        _ -> then.run(),
+        failed);
+  }
+
+  private static boolean knowsTheGroup(ObjectStore store, String introduction) {
+    return !TokenStoreMark.isAdded(store)
+        || Arrays.equals(read(store, introduction, NOT_INTRODUCED), INTRODUCED);
   }
 
   /** Raises that end to at least the given one, and calls back with the result. */
@@ -293,6 +334,10 @@ public final class TokenStore implements TokenStoreSetup {
 
   private String registrationOf(int group, long naming) {
     return folderOf(group) + "naming-" + naming;
+  }
+
+  private String introductionOf(int group) {
+    return folderOf(group) + "introduction";
   }
 
   private String lastMoveOf(int group) {

@@ -61,6 +61,48 @@ class OldDisksTest {
   }
 
   @Test
+  void andIfNoLeaderHasRunWithThatStoreYet() {
+    fleet = Fleet.founded(1, 3, 1, 3);
+    formerMembersReturn(this::addATokenStore, "too new to know");
+  }
+
+  @Test
+  void andIfSomeNodesStillRunWithoutIt() {
+    fleet = Fleet.founded(1, 3, 1, 3);
+    formerMembersReturn(() -> addATokenStoreTo("n1", "n4"), "too new to know");
+  }
+
+  @Test
+  void andOnceAllRunWithIt() {
+    fleet = Fleet.founded(1, 3, 1, 3);
+    formerMembersReturn(
+        () -> addATokenStoreTo("n1", "n4", "n5"), "from before the group's last move");
+  }
+
+  @Test
+  void anAddedStoreEndsTheWaitAfterAPowerCutOnceAllHaveRunWithIt() {
+    fleet = Fleet.founded(1, 3, 1, 3);
+    addATokenStoreTo("n1", "n2", "n3");
+    put("n1");
+    List.of("n1", "n2", "n3").forEach(node -> rebootOn(node, copyOf(node)));
+    assertThat(copiesAt("n1")).hasValue(1);
+  }
+
+  private void addATokenStore() {
+    fleet.useANewTokenStore();
+    TokenStoreMark.writeAdded(fleet.tokenStore, "new");
+  }
+
+  private void addATokenStoreTo(String... nodes) {
+    addATokenStore();
+    for (var node : nodes) {
+      fleet.kill(node);
+      fleet.start(node);
+      fleet.scheduler.runFor(5_000);
+    }
+  }
+
+  @Test
   void andIfTheyFindABareMountPoint() {
     fleet = Fleet.withTokenStore(3, 1);
     formerMembersReturn(fleet::useANewTokenStore, "it is not marked as a token store");
