@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -43,6 +44,11 @@ final class FaultRun implements AutoCloseable {
   /** The purchases that a death hits hardest have their approval due this soon after it. */
   private static final long JUST_AFTER_MICROS = 300_000;
 
+  /** For how long after a silent death the waits are printed, and in which steps. */
+  private static final long FAILOVER_MICROS = 1_500_000;
+
+  private static final long FAILOVER_STEP_MICROS = 100_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** What a death may add to the p99 of purchases that need none of the dead node's shards. */
@@ -55,7 +61,9 @@ final class FaultRun implements AutoCloseable {
 
   private final Market market;
   private final int shards;
-  private final CompletableFuture<Void> trading;
+  private final double rate;
+  private volatile boolean watches = true;
+  private CompletableFuture<Void> trading;
   private final Queue<LeaderChange> leaderChanges = new ConcurrentLinkedQueue<>();
   private @Nullable History history;
 
@@ -74,7 +82,8 @@ final class FaultRun implements AutoCloseable {
     market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
     beforeTrading.accept(rig, market);
     calm = load.window(rig.now());
-    trading = market.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
+    rate = load.rate();
+    trading = market.trade(rate, new Window(rig.now(), Long.MAX_VALUE));
     Thread.ofPlatform().daemon().name("leaders").start(this::watchLeaders);
   }
 
@@ -82,9 +91,19 @@ final class FaultRun implements AutoCloseable {
     rig.driver().clock().sleepUntil(calm.endedAt());
   }
 
+  /** Stops the load, and waits until all purchases have ended. */
+  void pauseTrade() {
+    trading.complete(null);
+    rig.driver().drain(Await.AMPLE);
+  }
+
+  void resumeTrade() {
+    trading = market.trade(rate, new Window(rig.now(), Long.MAX_VALUE));
+  }
+
   private void watchLeaders() {
     var known = new HashMap<Integer, String>();
-    while (!trading.isDone()) {
+    while (watches) {
       for (var group : Layout.of(rig.driver().get("/v1/cluster").join()).groups()) {
         var leader = group.leader().orElse(null);
         var before = leader == null ? null : known.put(group.id(), leader);
@@ -118,6 +137,7 @@ final class FaultRun implements AutoCloseable {
   /** Ends the trade, and checks all of it. */
   History finish(Scorecard card) throws IOException {
     trading.complete(null);
+    watches = false;
     var whole = rig.endPhase(market.seededChannels());
     history = whole;
     card.note("calmMs", figures(calm).answerToAck());
@@ -195,6 +215,53 @@ final class FaultRun implements AutoCloseable {
     card.atMost("bystandersP99Ms", waits(bystanders, false).p99(), calmP99() + BYSTANDER_MILLIS);
   }
 
+  /**
+   * Judges the time for which one node was silent. A purchase is affected if it needs one of the
+   * lost shards while their failover may last. One whose client or service was talking to the dead
+   * node waits for that party's own timeout, which no cluster can shorten, and is judged apart.
+   */
+  void judgeSilence(
+      Window away, List<Integer> lost, double affectedMillis, double othersMillis, Scorecard card) {
+    long from = away.beganAt() - (long) (1_000 * calmP99());
+    var failover = new Window(from, away.beganAt() + (long) (1_000 * affectedMillis));
+    var byNeed =
+        accepted(failover).stream()
+            .collect(Collectors.partitioningBy(story -> shardsOf(story).anyMatch(lost::contains)));
+    var affected = waits(Objects.requireNonNull(byNeed.get(true)), false);
+    var bystanders = waits(Objects.requireNonNull(byNeed.get(false)), false);
+    var later = waits(accepted(new Window(failover.endedAt(), away.endedAt())), false);
+    for (long at = from; at < away.beganAt() + FAILOVER_MICROS; at += FAILOVER_STEP_MICROS) {
+      var due = accepted(new Window(at, at + FAILOVER_STEP_MICROS));
+      card.say("  due at %+5d ms: %s".formatted((at - away.beganAt()) / 1_000, waits(due, false)));
+    }
+    card.note("diedAtEpochMs", System.currentTimeMillis() - (rig.now() - away.beganAt()) / 1_000);
+    card.note("affectedMs", affected);
+    card.note("bystandersMs", bystanders);
+    card.note("laterMs", later);
+    var talking = waits(accepted(new Window(from, away.endedAt())), true);
+    card.note("talkingToTheDeadMs", talking);
+    card.atMost("affectedP99Ms", affected.p99(), affectedMillis);
+    card.atMost("talkingToTheDeadP99Ms", talking.p99(), affectedMillis);
+    card.atMost("bystandersP99Ms", bystanders.p99(), othersMillis);
+    card.atMost("laterP99Ms", later.p99(), othersMillis);
+  }
+
+  /** Prints the p99 of the purchases that fell due in each second. */
+  void sayTimeline(Window time, Scorecard card) {
+    var bySecond =
+        accepted(time).stream()
+            .collect(
+                Collectors.groupingBy(
+                    story -> (Due.of(story.id()).orElseThrow() - time.beganAt()) / 1_000_000,
+                    TreeMap::new,
+                    Collectors.toList()));
+    card.say(
+        bySecond.values().stream()
+            .map(due -> Latency.of(due.stream().mapToLong(Figures::answerToAck)))
+            .map(second -> "%.0f".formatted(second.p99()))
+            .collect(Collectors.joining(" ", "  each second's p99 in ms: ", "")));
+  }
+
   /** Judges a time in which several nodes were away, with those who talked to them shown apart. */
   void judgeOutage(Window outage, double worstMillis, Scorecard card) {
     long from = outage.beganAt() - (long) (1_000 * calmP99());
@@ -241,6 +308,7 @@ final class FaultRun implements AutoCloseable {
   @Override
   public void close() {
     trading.complete(null);
+    watches = false;
     rig.close();
   }
 }

@@ -2,6 +2,7 @@ package dev.fermata.benchmarks.scenario;
 
 import static java.util.Map.entry;
 
+import dev.fermata.benchmarks.scenario.NodeOutages.Outage;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.SortedMap;
@@ -27,6 +28,10 @@ public final class Scenarios implements Iterable<String> {
               entry("reservations", new ReservingCrowd()),
               entry("reshard", new Reshard()),
               entry("death-at-peak", new DeathAtPeak()),
+              entry("silent-death", new NodeOutages(Outage.SILENT_DEATH)),
+              entry("rolling-restart", new NodeOutages(Outage.ROLLING_RESTART)),
+              entry("cold-start", new NodeOutages(Outage.COLD_START)),
+              entry("node-outages", new NodeOutages(Outage.values())),
               entry("sick-node", new SlowNode()),
               entry("pauses", new Pauses()),
               entry("coming-and-going", new JoinAndDrain()),

@@ -47,7 +47,7 @@ final class Stall implements Scenario {
     for (var variant : terms.chosen(Variant.values())) {
       var section = card.section(Terms.label(variant));
       var load =
-          variant == Variant.GIVEN ? terms.load() : search(trafficOf(variant), terms, section);
+          variant == Variant.GIVEN ? terms.load() : search(trafficOf(variant), SHARE, terms, section);
       section.note("offeredPerSecond", load.rate());
       stall(load, terms, section);
     }
@@ -61,7 +61,8 @@ final class Stall implements Scenario {
     };
   }
 
-  private static Load search(Traffic traffic, Terms terms, Scorecard card) throws IOException {
+  /** Finds the load that a warm cluster sustains, and returns this share of it. */
+  static Load search(Traffic traffic, double share, Terms terms, Scorecard card) throws IOException {
     var asked = terms.load();
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
       var bench = new Bench(rig);
@@ -74,7 +75,7 @@ final class Stall implements Scenario {
         throw new IllegalStateException(
             "No rate was sustained. Free the machine, or raise --p99-ms.");
       }
-      return new Load(traffic, SHARE * best, asked.warmUp(), asked.duration(), asked.seed());
+      return new Load(traffic, share * best, asked.warmUp(), asked.duration(), asked.seed());
     }
   }
 

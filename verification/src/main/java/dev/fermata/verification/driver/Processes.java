@@ -47,6 +47,11 @@ public final class Processes {
     return now;
   }
 
+  /** Sends SIGTERM, and waits for the node's end. That is no fault, so no call may be repeated. */
+  public void stop(String node) {
+    cluster.stop(node);
+  }
+
   /** Stops a node without closing its connections, and returns the time just before. */
   public long freeze(String node) {
     long now = Clock.LOCAL.now();
