@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * on Raft.
  */
 final class ElectionGuard {
+  private record EarlyRequest(String candidate, Envelope request, long arrivedAt) {}
 
   private final Guard guard;
   private final Host host;
@@ -76,6 +77,14 @@ final class ElectionGuard {
   private boolean refused;
   private boolean yielding;
 
+  /** The voter that should win the next election, or "". The others let it ask first. */
+  private String successor = "";
+
+  private long defersUntil;
+
+  /** The last request for a pre-vote that came while this replica still had a leader. */
+  private @Nullable EarlyRequest early;
+
   ElectionGuard(Guard guard) {
     this.guard = guard;
     host = guard.host;
@@ -85,6 +94,27 @@ final class ElectionGuard {
 
   void holdBack(long millis) {
     campaignsFrom = host.now() + millis;
+  }
+
+  void nameSuccessor(String node) {
+    successor = node;
+  }
+
+  /**
+   * Acts as if the leader had timed out. A candidate that missed it a moment earlier was refused,
+   * and is answered again. Otherwise the last node to notice a death would win every election.
+   */
+  void giveUpOnLeader() {
+    if (!successor.isEmpty() && !successor.equals(host.self)) {
+      defersUntil = host.now() + host.timings.raft().resendMillis;
+    }
+    engine.timeOutLeader();
+    EarlyRequest refusedOne = early;
+    early = null;
+    if (refusedOne != null
+        && host.now() - refusedOne.arrivedAt < host.timings.raft().leaderTimeoutMillis) {
+      guard.receive(refusedOne.candidate, refusedOne.request);
+    }
   }
 
   void trustDisk() {
@@ -116,6 +146,9 @@ final class ElectionGuard {
     }
     unanswered.add(voter);
     askedAt = host.now();
+    if (request instanceof PreVoteRequest && host.now() < defersUntil) {
+      return; // It is sent when it is due to be repeated.
+    }
     var envelope = guard.envelopes.envelope(request.getTerm()).setFences(log.fences());
     if (request instanceof VoteRequest vote) {
       envelope.setVoteRequest(candidacy.setSticky(vote.isSticky()));
@@ -224,7 +257,9 @@ final class ElectionGuard {
     if (predatesTombstone(candidacy) || (!binding && awaitsTheStore())) {
       return;
     }
-    if (!binding && campaign instanceof PreVoteRequest && engine.leader() == null) {
+    if (!binding && engine.leader() != null) {
+      early = new EarlyRequest(candidate, request, host.now());
+    } else if (!binding && campaign instanceof PreVoteRequest) {
       avoidSplitVote(candidate, candidacy);
     }
     yielding = yieldsTo(candidacy);
@@ -244,14 +279,17 @@ final class ElectionGuard {
 
   /**
    * Avoids a split vote between two pre-candidates, which is likely since followers detect a dead
-   * leader at nearly the same time. The better log goes first, and then the lower node name.
+   * leader at nearly the same time. The better log goes first, then the named successor, and then
+   * the lower node name.
    */
   private void avoidSplitVote(String rival, Candidacy candidacy) {
     if (LogEnds.isBehind(candidacy, log.lastTerm(), log.last())) {
-      if (refused) {
+      if (refused || host.now() < defersUntil) {
+        defersUntil = 0;
         engine.retryElection();
       }
-    } else if (rival.compareTo(host.self) < 0) {
+    } else if (rival.equals(successor)
+        || (!host.self.equals(successor) && rival.compareTo(host.self) < 0)) {
       campaignRound = Long.MAX_VALUE;
     }
   }

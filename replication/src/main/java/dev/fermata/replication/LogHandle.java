@@ -241,6 +241,13 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public void nameSuccessor(String node) {
+    if (replica != null) {
+      replica.nameSuccessor(node);
+    }
+  }
+
+  @Override
   public void handOver(String node) {
     changeMembers(membershipChanger -> membershipChanger.handOver(node));
   }

@@ -250,6 +250,15 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     stopIfDue();
   }
 
+  /** Makes the saved state durable, so that the next start has little of the log to replay. */
+  void flush(Runnable done) {
+    if (stopped || state.store().savedIndex() <= state.store().flushedIndex()) {
+      done.run();
+    } else {
+      host.disk.flushState(group, done);
+    }
+  }
+
   private void stopIfDue() {
     Runnable done = postponedStop;
     if (done == null || (!stopped && guard.stopTokens.mayBeRedeemed() && host.now() < stopsAt)) {
@@ -274,9 +283,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return true;
   }
 
+  void nameSuccessor(String node) {
+    guard.elections.nameSuccessor(node);
+  }
+
   void suspect(String node) {
     if (node.equals(leader())) {
-      guard.engine.timeOutLeader();
+      guard.elections.giveUpOnLeader();
       catchUp();
     }
   }

@@ -225,7 +225,8 @@ public final class Replicas implements Logs {
         };
     forEachRunning(
         replica -> {
-          open[0]++;
+          open[0] += 2;
+          replica.flush(one);
           replica.prepareToStop(one);
         });
     one.run();

@@ -171,6 +171,12 @@ public interface Log<C, R> {
    */
   default void noteDown(String voter) {}
 
+  /**
+   * On a follower: names the voter that goes first in an election, if the leader falls silent or
+   * its link breaks. That voter still needs the best log. An empty name means no preference.
+   */
+  default void nameSuccessor(String node) {}
+
   /** On the leader: tries to hand the lead to a voter that is proven and has caught up. */
   void handOver(String node);
 

@@ -11,8 +11,10 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.view.ControlRequests;
 import dev.fermata.core.view.SlowStart;
+import dev.fermata.core.view.Successors;
 import dev.fermata.core.view.Views;
 import java.util.HashSet;
 import java.util.Set;
@@ -56,14 +58,25 @@ public final class GroupReconciler {
    */
   private final Set<String> leadersWhileStopping = new HashSet<>();
 
+  /** While this runs, the local node is as cold as any, so a slow start would gain nothing. */
   private long eagerTicks;
+
+  /** The view and the leader for which the replica was last told of a successor. */
+  private View namedIn = View.getDefaultInstance();
+
+  private String namedFor = "";
+  private String successor = "";
 
   private @Nullable Term term;
 
-  public GroupReconciler(int group, Router router, boolean newlyBootstrapped) {
+  public GroupReconciler(int group, Router router) {
     this.group = group;
     this.router = router;
-    this.eagerTicks = newlyBootstrapped ? router.timings().control().eagerTicks : 0;
+  }
+
+  /** Call when the replica is opened, and for as long as its node warms up. */
+  public void noteCold() {
+    eagerTicks = router.timings().control().eagerTicks;
   }
 
   /** Wraps a state machine, so that this reconciler learns when the replica leads. */
@@ -130,9 +143,12 @@ public final class GroupReconciler {
 
     var now = term;
     if (now == null) {
-      var leader = stopping ? log.leader() : null;
+      var leader = log.leader();
       if (leader != null) {
-        leadersWhileStopping.add(leader);
+        nameSuccessor(log, leader);
+        if (stopping) {
+          leadersWhileStopping.add(leader);
+        }
       }
       return;
     }
@@ -157,6 +173,15 @@ public final class GroupReconciler {
     if (!stopping && !info.getMoving()) {
       offerToPreferred(log, now, info.getPreferredLeader());
     }
+  }
+
+  private void nameSuccessor(Log<?, ?> log, String leader) {
+    if (namedIn != router.view() || !namedFor.equals(leader)) {
+      namedIn = router.view();
+      namedFor = leader;
+      successor = Successors.of(namedIn, group, leader).orElse("");
+    }
+    log.nameSuccessor(successor);
   }
 
   private boolean allHaveATokenStore() {
@@ -216,11 +241,30 @@ public final class GroupReconciler {
     now.slowStart.see(router.view(), millis);
     if (!isHealthy(preferred)) {
       now.slowStart.restart(millis);
+      now.eager &= eagerTicks > 0;
+      offerToSuccessor(log, now, preferred);
       offerToPreferredZone(log, now);
     } else if (now.ticks >= now.nextOfferAt && (now.eager || now.slowStart.isLeadDue(millis))) {
       now.nextOfferAt = now.ticks + router.timings().control().leadOfferTicks;
       log.handOver(preferred);
     }
+  }
+
+  /** Passes on a lead that this replica has just won only because it had the longer log. */
+  private void offerToSuccessor(Log<?, ?> log, Term now, String preferred) {
+    if (now.ticks < now.nextOfferAt
+        || now.ticks > router.timings().control().downTicks
+        || log.wasHandedTheLead()
+        || preferred.equals(router.self().getNode())) {
+      return;
+    }
+    Successors.of(router.view(), group, preferred)
+        .filter(this::isHealthy)
+        .ifPresent(
+            named -> {
+              now.nextOfferAt = now.ticks + router.timings().control().leadOfferTicks;
+              log.handOver(named);
+            });
   }
 
   /** An election knows no zones, and the preferred leader may be away for long. */
@@ -240,8 +284,8 @@ public final class GroupReconciler {
   }
 
   /**
-   * Offers the lead to each voter in rotation, since only the log knows which have caught up. Each
-   * of this node's groups starts with a different voter, which spreads the load.
+   * Offers the lead to the named successor, and then to each voter in rotation, since only the log
+   * knows which have caught up.
    */
   private void giveUpLead(Log<?, ?> log, Term now, GroupInfo info, boolean stopping) {
     var voters =
@@ -254,10 +298,11 @@ public final class GroupReconciler {
       successors = voters.stream().filter(this::answers).toList();
     }
     if (!successors.isEmpty()) {
-      int first = Views.leadsFrom(router.view(), router.self().getNode(), group + 1);
-      var successor = successors.get((first + now.offers++) % successors.size());
-      now.offeredWhileStopping = stopping ? successor : null;
-      log.handOver(successor);
+      var named = Successors.of(router.view(), group, router.self().getNode()).orElse("");
+      int first = Math.max(0, successors.indexOf(named));
+      var next = successors.get((first + now.offers++) % successors.size());
+      now.offeredWhileStopping = stopping ? next : null;
+      log.handOver(next);
     }
   }
 

@@ -252,8 +252,9 @@ public final class LocalReplicas {
       boolean bootstrap,
       Parser<C> commands,
       BiFunction<Log<C, R>, Store, StateMachine<C, R>> machines) {
-    boolean isNew = createdVersions.remove(group) != null || bootstrap;
-    var reconciler = new GroupReconciler(group, router, isNew);
+    createdVersions.remove(group);
+    var reconciler = new GroupReconciler(group, router);
+    reconciler.noteCold();
     var log =
         logs.open(
             group,
@@ -294,9 +295,10 @@ public final class LocalReplicas {
   public void tick() {
     images.tick();
     boolean stopping = nodeState.isStopping();
-    localReplicas
-        .values()
-        .forEach(localReplica -> localReplica.reconciler().tick(localReplica.log(), stopping));
+    if (nodeState.isWarming()) {
+      localReplicas.values().forEach(it -> it.reconciler().noteCold());
+    }
+    localReplicas.values().forEach(it -> it.reconciler().tick(it.log(), stopping));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
     localReplicas.forEach(
         (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));

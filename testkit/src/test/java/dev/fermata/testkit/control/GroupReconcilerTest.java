@@ -18,7 +18,7 @@ class GroupReconcilerTest {
 
   private final ControlHarness stage = new ControlHarness();
   private final ScriptedLog<String, String> log = new ScriptedLog<>();
-  private final GroupReconciler reconciler = new GroupReconciler(GROUP, stage.router, false);
+  private final GroupReconciler reconciler = new GroupReconciler(GROUP, stage.router);
 
   @BeforeEach
   void electedWithAViewInWhichCIsToJoin() {

@@ -22,7 +22,7 @@ class StoppingLeaderTest {
   @Test
   void noLeadGoesBackToANodeThatReturnedItBetweenTwoTicks() {
     var router = Fleet.founded(1, 3, 1, 3).node("n1").lane(0).router();
-    var reconciler = new GroupReconciler(Groups.ofShard(0), router, false);
+    var reconciler = new GroupReconciler(Groups.ofShard(0), router);
     StateMachine<?, ?> inner = stub(StateMachine.class);
     var machine = reconciler.watching(inner);
 

@@ -92,7 +92,10 @@ public final class ControlTimings extends TimingGroup {
   /** How often a leader offers its lead to the preferred node. Each offer holds up new entries. */
   public final long leadOfferTicks = vary(5);
 
-  /** For this long after bootstrap, leads go to the preferred nodes without a slow start. */
+  /**
+   * For this long after its own start and warm-up, a replica gives its lead to the preferred node
+   * without a slow start.
+   */
   public final long eagerTicks = vary(50);
 
   /**
