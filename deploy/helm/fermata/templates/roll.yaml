@@ -25,6 +25,7 @@ spec:
           env:
             - { name: NAMESPACE, value: {{ quote .Release.Namespace }} }
             - { name: RELEASE, value: {{ quote .Release.Name }} }
+            - { name: SCHEME, value: {{ include "fermata.scheme" . | quote }} }
             - { name: SELECTOR, value: "app.kubernetes.io/name=fermata,app.kubernetes.io/instance={{ .Release.Name }}" }
           volumeMounts:
             - { name: tmp, mountPath: /tmp }

@@ -19,7 +19,6 @@ spec:
   podManagementPolicy: Parallel
   # With that policy, a rolling update would take a pod while another is down. See roll.yaml.
   updateStrategy: { type: OnDelete, rollingUpdate: null }
-  minReadySeconds: 20
   selector:
     matchLabels: {{- include "fermata.selector" . | nindent 6 }}
   template:

@@ -3,6 +3,9 @@ package dev.fermata.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,11 +29,24 @@ class KubernetesIT {
 
   private static ControlPlane kubernetes;
 
+  /** Answers the probe of every pod. */
+  private static HttpServer nodes;
+
+  private static volatile boolean settled;
+
   @BeforeAll
   static void install() throws Exception {
     kubernetes = new ControlPlane(scratch);
     assumeTrue(ControlPlane.isInstalled(), "needs Kubernetes' servers, etcd, Helm and jq");
     Files.createSymbolicLink(scratch.resolve("chart"), Path.of("helm/fermata").toAbsolutePath());
+    nodes = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 7100), 0);
+    nodes.createContext(
+        "/health/settled",
+        exchange -> {
+          exchange.sendResponseHeaders(settled ? 200 : 503, -1);
+          exchange.close();
+        });
+    nodes.start();
     kubernetes.start();
     kubernetes.run("helm install" + RELEASE);
     kubernetes.await("three pods", () -> uids().size() == 3);
@@ -39,6 +55,9 @@ class KubernetesIT {
   @AfterAll
   static void stop() {
     kubernetes.close();
+    if (nodes != null) {
+      nodes.stop(0);
+    }
   }
 
   @Test
@@ -55,6 +74,10 @@ class KubernetesIT {
     assertThat(uids()).as("while the first pod is down").contains(before.get(1), before.get(2));
 
     setReady(0);
+    awaitLooks();
+    assertThat(uids()).as("until it has settled").contains(before.get(1), before.get(2));
+
+    settled = true;
     awaitReplacement(before.get(2));
     assertThat(uids()).as("while the last pod starts").contains(before.get(1));
 
@@ -84,6 +107,10 @@ class KubernetesIT {
   /** Also waits until the job has looked twice more, and so had time for a wrong step. */
   private static void awaitReplacement(String uid) throws Exception {
     kubernetes.await("a new pod", () -> !uids().contains(uid) && uids().size() == 3);
+    awaitLooks();
+  }
+
+  private static void awaitLooks() throws Exception {
     long looks = looks();
     kubernetes.await("the job's next looks", () -> looks() >= looks + 2);
   }
@@ -102,7 +129,7 @@ class KubernetesIT {
     kubernetes.run(
         """
         kubectl patch pod fermata-%d --subresource=status --type=merge --patch
-        {"status":{"phase":"Running","conditions":[{"type":"Ready","status":"True","lastTransitionTime":"2020-01-01T00:00:00Z"}]}}
+        {"status":{"phase":"Running","podIP":"127.0.0.1","conditions":[{"type":"Ready","status":"True","lastTransitionTime":"2020-01-01T00:00:00Z"}]}}
         """
             .formatted(pod));
   }

@@ -46,6 +46,9 @@ final class LocalState<C extends MessageLite, R> {
 
   private boolean loadingEntries;
 
+  /** Where the log ended when it first had all that this replica had missed while it was down. */
+  private long missedUpTo = Long.MAX_VALUE;
+
   /**
    * Replays the log.
    *
@@ -103,6 +106,9 @@ final class LocalState<C extends MessageLite, R> {
   /** Works on the committed entries that the state lacks, as far as the replica's role asks. */
   void work(boolean leads, boolean knowsALeader) {
     boolean behind = unapplied.last() < committed.index() && !isOutdated();
+    if (lacksMissedEntries()) {
+      unapplied.awaitNoDiffUpTo(missedUpTo);
+    }
     unapplied.work(leads || !isOfThisFormat() || appliesWithoutDiffs(behind, knowsALeader));
     if (behind) {
       loadUnapplied();
@@ -114,6 +120,15 @@ final class LocalState<C extends MessageLite, R> {
     if (isOfThisFormat()) {
       unapplied.onDiff(sealed);
     }
+  }
+
+  void onLogCaughtUp() {
+    missedUpTo = Math.min(missedUpTo, committed.index());
+  }
+
+  /** Whether a sound state is still behind by entries that no diff will bring. */
+  boolean lacksMissedEntries() {
+    return applier.index() < missedUpTo && !repair.isNeeded() && !isOutdated();
   }
 
   /** Whether the log has the last entry of this copy, or had it. */

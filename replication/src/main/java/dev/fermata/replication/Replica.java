@@ -340,6 +340,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       return;
     }
     if (!stopped) {
+      if (guard.hasCaughtUp) {
+        state.onLogCaughtUp();
+      }
       state.work(leadership != null, leader() != null);
     }
     if (leadership != null && !stopped) {
@@ -424,7 +427,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
           : "applying its log to a repaired state";
     }
-    return stopped ? "installing a copy of the state" : WaitReason.reason(guard, trust.damage());
+    if (stopped) {
+      return "installing a copy of the state";
+    }
+    String reason = WaitReason.reason(guard, trust.damage());
+    return reason.isEmpty() && state.lacksMissedEntries()
+        ? "applying the entries that it missed"
+        : reason;
   }
 
   LogHead remains() {

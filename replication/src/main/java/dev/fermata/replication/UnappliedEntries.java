@@ -134,6 +134,11 @@ final class UnappliedEntries {
     }
   }
 
+  /** Has the entries up to this index applied, unless a diff is there that covers them. */
+  void awaitNoDiffUpTo(long index) {
+    overdueIndex = Math.max(overdueIndex, Math.min(index, last()));
+  }
+
   /**
    * Takes the next step, if any is due. If {@code urgent}, applies entries without waiting for a
    * diff.

@@ -136,7 +136,7 @@ final class NodeOutages implements Scenario {
     long startedAt = run.rig.now();
     run.rig.processes().restart(node);
     int index = run.rig.processes().ids().indexOf(node);
-    Await.require(node + " to settle", () -> Await.join(run.rig.driver().isReady(index)));
+    Await.require(node + " to settle", () -> Await.join(run.rig.driver().isSettled(index)));
     return new Window(startedAt, run.rig.now());
   }
 

@@ -423,6 +423,18 @@ public final class Admin {
         });
   }
 
+  /** Lists the reasons why no node should be stopped now. See {@link Settling}. */
+  public void whyNotSettled(Consumer<List<String>> then) {
+    whyNotReady(
+        unready -> {
+          var reasons = new ArrayList<>(unready);
+          // The view shows a failure only after seconds.
+          jobs.router.pinger().absentGroupPeers().forEach(it -> reasons.add(it + " takes no work"));
+          reasons.addAll(jobs.nodeState.whyNotSettled(jobs.loop.millis()));
+          then.accept(reasons);
+        });
+  }
+
   /**
    * Asks this node's replicas what they wait for. That wakes every lane, and every client probes,
    * so a survey that found nothing is reused for a moment, unless there is a sign of trouble.

@@ -93,6 +93,7 @@ public final class Membership {
     nodeState.setInTouch(++silentTicks < timings.outOfTouchMemberTicks);
     unbrokenTicks = nodeState.isInTouch() ? unbrokenTicks + 1 : 0;
     nodeState.setViewCurrent(unbrokenTicks >= timings.viewCurrentMemberTicks);
+    nodeState.observeSettling(loop.millis());
     if (silentTicks % TICKS_BETWEEN_WARNINGS == 0) {
       if (Views.isBootstrapped(nodeState.view()) && !nodeState.wasMember()) {
         LOG.warn("Waiting, since {}", whyNotAdmitted(nodeState.view()));

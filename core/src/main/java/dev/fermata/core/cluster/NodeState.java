@@ -60,6 +60,7 @@ public final class NodeState {
   private final CrashSuspects suspects = new CrashSuspects();
   private final ArchiveLease archiveLease = new ArchiveLease();
   private final Router.Shared routing;
+  private final Settling settling;
 
   /** For each group whose copy has found no room on the disk, when that was last so. */
   private final Map<Integer, Long> lackedRoomAtMillis = new ConcurrentSkipListMap<>();
@@ -93,6 +94,7 @@ public final class NodeState {
     this.records = records;
     this.programs = new ProgramCache(settings.loader(), settings.budgets().heapBytes());
     this.listener = listener;
+    this.settling = new Settling(timings.control().slowStartMillis);
     this.routing =
         new Router.Shared(timings, settings.shard().monitor(), settings.self().getMaxFormat());
     this.saved = converted(readRecord(records::read, self.getNode()), records);
@@ -331,6 +333,14 @@ public final class NodeState {
 
   void setActingLeaders(Map<Integer, String> byGroup) {
     actingLeaders = byGroup;
+  }
+
+  void observeSettling(long nowMillis) {
+    settling.observe(newestView(), actingLeaders, inTouch, nowMillis);
+  }
+
+  List<String> whyNotSettled(long nowMillis) {
+    return settling.whyNot(nowMillis);
   }
 
   /** Who leads a group, as far as the last heartbeat has told, or "". */

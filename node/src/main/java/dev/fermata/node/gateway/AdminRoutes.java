@@ -45,6 +45,7 @@ record AdminRoutes(
         new Route(
             NEUTRAL, ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
         new Route(NEUTRAL, ANYONE, GET, "/health/ready", this::ready),
+        new Route(NEUTRAL, ANYONE, GET, "/health/settled", this::settled),
         new Route(CLUSTER, ADMIN, POST, "/v1/admin/founding", this::bootstrap),
         new Route(
             CLUSTER, ADMIN, POST, "/v1/admin/backups", MAX_BACKUP_REQUEST_BYTES, this::backup),
@@ -91,14 +92,19 @@ record AdminRoutes(
   }
 
   private void ready(Exchange exchange) {
-    admin.whyNotReady(
-        reasons -> {
-          if (reasons.isEmpty()) {
-            exchange.answer(200, healthy());
-          } else {
-            exchange.refuse(new Problem(503, "Not ready: " + String.join("; ", reasons)));
-          }
-        });
+    admin.whyNotReady(reasons -> answerProbe(exchange, "Not ready: ", reasons));
+  }
+
+  private void settled(Exchange exchange) {
+    admin.whyNotSettled(reasons -> answerProbe(exchange, "Not settled: ", reasons));
+  }
+
+  private static void answerProbe(Exchange exchange, String verdict, List<String> reasons) {
+    if (reasons.isEmpty()) {
+      exchange.answer(200, healthy());
+    } else {
+      exchange.refuse(new Problem(503, verdict + String.join("; ", reasons)));
+    }
   }
 
   private static ByteString healthy() {

@@ -1178,6 +1178,15 @@ paths:
         '200': { $ref: '#/components/responses/Healthy' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /health/settled:
+    x-scope: neutral
+    get:
+      operationId: settled
+      summary: Whether the next node may be stopped with no harm to clients; a 503 says why not
+      responses:
+        '200': { $ref: '#/components/responses/Healthy' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /metrics:
     x-scope: cluster
     get:

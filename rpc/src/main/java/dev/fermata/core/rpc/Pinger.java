@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Stopping;
 import dev.fermata.core.schema.View;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -100,6 +101,13 @@ public final class Pinger {
 
   void onStopping(String node, Stopping notice) {
     stopping.heard(node, notice, loop.millis());
+  }
+
+  /** The nodes that share a group with this one, and are silent or stopping. */
+  public List<String> absentGroupPeers() {
+    return peers.groupPeers().stream()
+        .filter(node -> detector.isSuspect(node) || stopping.has(node, loop.millis()))
+        .toList();
   }
 
   public boolean suspectsAnyNode() {

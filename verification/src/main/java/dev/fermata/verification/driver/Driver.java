@@ -160,6 +160,11 @@ public final class Driver implements AutoCloseable {
     return nodes.sendOnce(node, Request.get("/health/ready")).thenApply(it -> it.status() == 200);
   }
 
+  /** Asks that node, once, whether another may be stopped. */
+  public CompletableFuture<Boolean> isSettled(int node) {
+    return nodes.sendOnce(node, Request.get("/health/settled")).thenApply(it -> it.status() == 200);
+  }
+
   /** How many workflows, transactions and reads have no outcome yet. */
   public int open() {
     return open.get();

@@ -100,7 +100,7 @@ public final class ControlTimings extends TimingGroup {
 
   /**
    * How long a returning node's share of workflows grows, while its JVM compiles them. Its leads
-   * then return over a second period of the same length.
+   * then return over a second period of the same length, and after a third it has settled.
    */
   public final long slowStartMillis = vary(8_000);
 
