@@ -30,7 +30,7 @@ may_go() {
   host=$(jq --raw-output '.ip // empty' <<<"$1")
   [[ $host != *:* ]] || host=[$host]
   [ -n "$host" ] && curl --silent --show-error --fail-with-body --max-time 20 --noproxy '*' --insecure \
-    --header 'Host: localhost' --write-out '\n' "$SCHEME://$host:7100/health/settled"
+    --write-out '\n' "$SCHEME://$host:7100/health/settled"
 }
 
 evict() {

@@ -22,7 +22,9 @@ final class NodeOutages implements Scenario {
     SILENT_DEATH,
     /** Each node gets SIGTERM and is started again, as the manual says. */
     ROLLING_RESTART,
-    /** All nodes are killed and started. The load returns as soon as they say that they are ready. */
+    /**
+     * All nodes are killed and started. The load returns as soon as they say that they are ready.
+     */
     COLD_START
   }
 
@@ -96,7 +98,8 @@ final class NodeOutages implements Scenario {
       var away = new Window(diedAt, back.beganAt());
       run.judgeSilence(away, lost, AFFECTED_MILLIS, OTHERS_MILLIS, card);
       int survivors = processes.ids().size() - 1;
-      card.atMost("mostLeadsOfASurvivor", mostLeads, Math.ceilDiv(before.shards().size(), survivors));
+      card.atMost(
+          "mostLeadsOfASurvivor", mostLeads, Math.ceilDiv(before.shards().size(), survivors));
       card.note("settledAfterSeconds", back.seconds());
       run.sayTimeline(returning, card);
       card.atMost("returnP99Ms", run.figures(returning).answerToAck().p99(), OTHERS_MILLIS);

@@ -47,7 +47,9 @@ final class Stall implements Scenario {
     for (var variant : terms.chosen(Variant.values())) {
       var section = card.section(Terms.label(variant));
       var load =
-          variant == Variant.GIVEN ? terms.load() : search(trafficOf(variant), SHARE, terms, section);
+          variant == Variant.GIVEN
+              ? terms.load()
+              : search(trafficOf(variant), SHARE, terms, section);
       section.note("offeredPerSecond", load.rate());
       stall(load, terms, section);
     }
@@ -62,7 +64,8 @@ final class Stall implements Scenario {
   }
 
   /** Finds the load that a warm cluster sustains, and returns this share of it. */
-  static Load search(Traffic traffic, double share, Terms terms, Scorecard card) throws IOException {
+  static Load search(Traffic traffic, double share, Terms terms, Scorecard card)
+      throws IOException {
     var asked = terms.load();
     try (var rig = Rig.start(terms.setup(), Example.TIDEWELL)) {
       var bench = new Bench(rig);

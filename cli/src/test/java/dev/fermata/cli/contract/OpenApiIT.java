@@ -69,6 +69,8 @@ class OpenApiIT {
     ask(400, "GET /v1/placement", "");
     ask(200, "GET /health/live", "");
     ask(200, "GET /health/ready", "");
+    var settled = rig.http.send("GET", "/health/settled", "").join();
+    checked(settled.raw().statusCode() == 503 ? 503 : 200, "GET /health/settled", settled);
     ask(200, "GET /metrics", "");
     ask(200, "GET /openapi.yaml", "");
     ask(409, "GET /v1/admin/drains/{node}", "n1");

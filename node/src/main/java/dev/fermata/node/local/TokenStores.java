@@ -37,8 +37,8 @@ public final class TokenStores {
 
   /**
    * Gives a local cluster a marked store in its folder, beside the nodes' data. A single node needs
-   * none, and nodes that name their own keep that. Nothing has moved in a cluster that is new, or in
-   * which every node has every replica.
+   * none, and nodes that name their own keep that. Nothing has moved in a cluster that is new, or
+   * in which every node has every replica.
    */
   static ClusterFile provide(ClusterFile cluster, Path dir, boolean isNew) {
     var nodes = cluster.nodes();

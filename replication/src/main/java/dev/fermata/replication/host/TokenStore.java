@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
  * a write that arrives late cannot bring back a token that has been spent. And what is absent from
- * a place counts for nothing unless the place has the {@link TokenStoreMark}. A store that was added
- * to an existing cluster says nothing of a group's moves until a leader has introduced the group.
+ * a place counts for nothing unless the place has the {@link TokenStoreMark}. A store that was
+ * added to an existing cluster says nothing of a group's moves until a leader has introduced the
+ * group.
  */
 public final class TokenStore implements TokenStoreSetup {
   public enum Verdict {

@@ -67,7 +67,10 @@ class SettlingTest {
     fleet.start("n2");
     fleet.scheduler.runFor(3_000);
     assertThat(fleet.<List<String>>await(fleet.admin("n2")::whyNotReady)).isEmpty();
-    assertThat(whyUnsettled("n2")).singleElement().asString().contains("n2 has yet to get the lead");
+    assertThat(whyUnsettled("n2"))
+        .singleElement()
+        .asString()
+        .contains("n2 has yet to get the lead");
 
     fleet.awaitThat("its leads are back", () -> leads("n1").getOrDefault("n2", 0L) == 4);
     fleet.scheduler.runFor(5_000);
