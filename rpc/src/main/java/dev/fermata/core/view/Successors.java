@@ -2,6 +2,7 @@ package dev.fermata.core.view;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.schema.NodeInfo;
@@ -64,9 +65,12 @@ public final class Successors {
                 .thenComparingInt(node -> laneLoads.getOrDefault(laneOf(group, node), 0)));
   }
 
+  /** During an upgrade, only the release that most voters run may lead. */
   private Stream<String> candidates(int group, String leader) {
     var members = view.getGroups(group);
+    var voters = members.getWantedList().stream().map(this::info).toList();
     return members.getWantedList().stream()
+        .filter(node -> info(node).getMaxFormat() == Formats.ofMost(voters))
         .filter(node -> !node.equals(leader) && !members.getJoiningList().contains(node))
         .filter(node -> Views.isInService(info(node)) && !info(node).getWarming());
   }
