@@ -111,6 +111,7 @@ final class LogTail {
       case SEND -> command.getSend().getWorkflow();
       case RECLAIM -> command.getReclaim().getWorkflow();
       case LET_GO -> command.getLetGo().getWorkflow();
+      case HEARTBEAT -> command.getHeartbeat().getWorkflow();
       case EXPIRE -> command.getExpire();
       case RESOLVE_CALLS -> command.getResolveCalls().getWorkflow();
       case PAUSE -> command.getPause().getWorkflow();
@@ -121,6 +122,8 @@ final class LogTail {
           CHILDREN_STARTED,
           DECIDE,
           FORGET,
+          CLAIM,
+          FORGET_CLAIMS,
           PURGE,
           ANNOUNCE,
           RETRACT,

@@ -33,7 +33,7 @@ public abstract sealed class Restore permits FileRestore, ArchiveRestore {
    */
   void requireSound(Map<String, String> services) {
     for (var name : services.keySet()) {
-      var _ = Target.parse(services.get(name));
+      Target.checkAddress(services.get(name));
       if (!manifest().containsServices(storedName(name))) {
         throw new IllegalArgumentException(
             "The backup has no service '%s'. It has %s. Nothing was restored."

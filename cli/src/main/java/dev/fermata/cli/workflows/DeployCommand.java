@@ -37,7 +37,8 @@ public final class DeployCommand implements Callable<Integer> {
       names = "--service",
       paramLabel = "NAME=BASE_URL",
       showDefaultValue = Visibility.NEVER,
-      description = "Where a service is: http, https, or h2c and h2 for one that speaks HTTP/2.")
+      description =
+          "Where a service is: http, https, or h2c and h2 for one that speaks HTTP/2. NAME=pull lets workers claim its calls.")
   private Map<String, String> services = new LinkedHashMap<>();
 
   @Option(

@@ -52,7 +52,7 @@ final class ClientRequest<T> {
           router.ask(
               Groups.ofShard(router.homeOf(workflow)),
               Request.newBuilder().setHome(request).setTimeoutMillis(timeoutMillis()).build(),
-              request.getAwait().getWaitMillis(),
+              request.getAwait().getWaitMillis() + request.getClaim().getWaitMillis(),
               response -> answered.accept(response.getHome()));
       pending.ifCutOff(this::giveUp);
     }

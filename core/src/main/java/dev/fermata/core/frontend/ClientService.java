@@ -445,6 +445,14 @@ public final class ClientService {
     return grants;
   }
 
+  public ClaimSender claims() {
+    return new ClaimSender(this, router, loop, refresher);
+  }
+
+  public LeaseSender leases() {
+    return new LeaseSender(this, loop);
+  }
+
   public MessageSender messages() {
     return new MessageSender(this, loop);
   }

@@ -8,8 +8,8 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.service.CallResults;
 import dev.fermata.core.service.Responses;
-import dev.fermata.core.worker.calls.Caller;
 import dev.fermata.core.worker.calls.ReplyToken;
 import java.util.function.Consumer;
 
@@ -33,7 +33,7 @@ record ReplySender(ClientService service, Loop loop) {
     }
     var id = parsed.get().workflow();
     var answer =
-        Caller.answer(parsed.get().call(), status, body).toBuilder()
+        CallResults.answer(parsed.get().call(), status, body).toBuilder()
             .setCharset(charset)
             .setPosted(true);
     var input =
@@ -58,7 +58,7 @@ record ReplySender(ClientService service, Loop loop) {
         });
   }
 
-  private static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
+  static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
     if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
       clientRequest.refuseForOverload();
       return;

@@ -141,6 +141,9 @@ final class WriteGate implements Server {
     return request.hasHome()
         && !home.hasAwait()
         && !home.hasLoad()
+        && !home.hasClaim() // None of these three lets a call leave. Only a reclaim does.
+        && !home.hasPoll()
+        && !home.hasHeartbeat()
         && !home.hasLookUp()
         && !home.hasChildrenOf()
         && (!home.hasInput() || isFromClient(request));

@@ -3,6 +3,7 @@ package dev.fermata.node.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.fermata.core.service.PulledServices;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HexFormat;
@@ -29,6 +30,13 @@ public record Target(
   /** {@link URI} knows no host with an underscore, which RFC 3986 allows. */
   private static final Pattern AUTHORITY =
       Pattern.compile("(\\w[\\w-]*(?:\\.[\\w-]+)*\\.?|\\[[^]]+])(?::([0-9]{1,5})?)?");
+
+  /** Throws an {@link IllegalArgumentException} unless a service can have this as its address. */
+  public static void checkAddress(String address) {
+    if (!address.equals(PulledServices.ADDRESS)) {
+      var _ = parse(address);
+    }
+  }
 
   /**
    * Reads a base URL. {@code h2c} and {@code h2} are {@code http} and {@code https} over HTTP/2.

@@ -125,12 +125,13 @@ final class Parameters {
    * Parses a long poll's timeout. One above the maximum is shortened, and the client polls again.
    */
   static long waitMillis(@Nullable String text) {
-    if (text == null) {
-      return 0;
-    }
+    return text == null ? 0 : Math.min(durationMillis("wait", text), MAX_WAIT_MILLIS);
+  }
+
+  static long durationMillis(String name, String text) {
     var wait = WAIT.matcher(text);
     if (!wait.matches()) {
-      throw new IllegalArgumentException("'wait' must be a duration such as 30s or 500ms.");
+      throw new IllegalArgumentException("'" + name + "' must be a duration such as 30s or 500ms.");
     }
     long unitMillis =
         switch (wait.group(2)) {
@@ -139,7 +140,7 @@ final class Parameters {
           case "h" -> 3_600_000;
           default -> 1_000;
         };
-    return Math.min(Math.round(Double.parseDouble(wait.group(1)) * unitMillis), MAX_WAIT_MILLIS);
+    return Math.round(Double.parseDouble(wait.group(1)) * unitMillis);
   }
 
   /** Where a read of the change feed begins. Without a position, that is before all commits. */

@@ -8,6 +8,7 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.security.Role;
@@ -39,10 +40,11 @@ final class ProgramRoutes {
     for (var service : exchange.parameters("service")) {
       int equals = service.indexOf('=');
       if (equals < 1) {
-        throw new IllegalArgumentException("'service' must be of the form NAME=BASE_URL.");
+        throw new IllegalArgumentException(
+            "'service' must be of the form NAME=BASE_URL, or NAME=pull.");
       }
       var baseUrl = service.substring(equals + 1);
-      var _ = Target.parse(baseUrl);
+      Target.checkAddress(baseUrl);
       services.put(service.substring(0, equals), baseUrl);
     }
     var limits = new LinkedHashMap<String, Integer>();
@@ -59,17 +61,18 @@ final class ProgramRoutes {
       var parsed = ServiceLimits.parseRate(equals < 1 ? "" : rate.substring(equals + 1));
       rates.put(rate.substring(0, equals), parsed);
     }
-    if (!services.isEmpty() && !exchange.principal().rulesCluster()) {
+    boolean setsUrls = !services.values().stream().allMatch(PulledServices.ADDRESS::equals);
+    if (setsUrls && !exchange.principal().rulesCluster()) {
       exchange.refuse(
           new Problem(403, "Only an admin of the whole cluster sets the addresses of services."));
       return;
     }
-    boolean setsServices = !limits.isEmpty() || !rates.isEmpty();
+    boolean setsServices = !services.isEmpty() || !limits.isEmpty() || !rates.isEmpty();
     if (setsServices && exchange.principal().role() != Role.ADMIN) {
       exchange.refuse(
           new Problem(
               403,
-              "Only the role admin sets the limits and rates of services. Deploy without them."));
+              "Only the role admin sets the limits and rates of services, or has them pulled. Deploy without them."));
       return;
     }
     var settings =

@@ -16,9 +16,8 @@ import java.util.function.Consumer;
 final class ReplyBatch {
   static final int MAX_REPLIES = 1_000;
 
-  private static final List<String> FIELDS = List.of("token", "status", "body", "text");
-
-  record Reply(String token, int status, ByteString body) {}
+  private static final List<String> FIELDS =
+      List.of("token", "status", "body", "text", "lease", "retryAfter");
 
   private final Exchange exchange;
   private final List<Outcome<Receipt>> outcomes;
@@ -47,7 +46,8 @@ final class ReplyBatch {
   }
 
   private static Reply parse(JsonBody entry) {
-    int status = Parameters.replyStatus(Integer.toString(entry.count("status", 200, 599)));
+    var lease = entry.optionalText("lease");
+    int status = Reply.statusOf(Integer.toString(entry.count("status", 200, 599)), lease);
     if (entry.has("body") && entry.has("text")) {
       throw new IllegalArgumentException("A reply may have a 'body' or a 'text', but not both.");
     }
@@ -55,7 +55,9 @@ final class ReplyBatch {
         entry.has("text")
             ? ByteString.copyFromUtf8(entry.text("text"))
             : entry.has("body") || status == 200 ? entry.stored("body") : ByteString.EMPTY;
-    return new Reply(entry.text("token"), status, body);
+    int retryAfter = entry.count("retryAfter", 0, Integer.MAX_VALUE);
+    return new Reply(
+        entry.text("token"), status, body, "", lease, retryAfter == 0 ? "" : "" + retryAfter);
   }
 
   private void note(int index, Outcome<Receipt> outcome) {

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +30,38 @@ record ReplyRoutes(ClientService clientService) {
   List<Route> routes() {
     return List.of(
         new Route(NEUTRAL, ANYONE, POST, "/v1/replies/{token}", this::reply),
+        new Route(NEUTRAL, ANYONE, POST, "/v1/replies/{token}/heartbeat", this::heartbeat),
         new Route(NEUTRAL, ANYONE, POST, "/v1/replies", this::replyToMany));
   }
 
   private void replyToMany(Exchange exchange) {
-    ReplyBatch.post(
-        exchange, (it, then) -> clientService.reply(it.token(), it.status(), it.body(), then));
+    ReplyBatch.post(exchange, this::post);
+  }
+
+  private void heartbeat(Exchange exchange) {
+    long lease = ClaimRoutes.parseLease(exchange.parameter("lease"));
+    clientService.leases().heartbeat(exchange.segment(2), lease, exchange.answering(_ -> _ -> {}));
+  }
+
+  private void post(Reply reply, Consumer<Outcome<Receipt>> then) {
+    if (reply.endsOnlyTheAttempt()) {
+      long lease = ClaimRoutes.parseLease(reply.lease());
+      clientService
+          .leases()
+          .respond(reply.token(), lease, reply.status(), reply.body(), reply.retryAfter(), then);
+    } else {
+      clientService.reply(reply.token(), reply.status(), reply.body(), reply.charset(), then);
+    }
   }
 
   private void reply(Exchange exchange) {
-    int status = Parameters.replyStatus(exchange.parameter("status"));
+    var lease = exchange.parameter("lease");
+    int status = Reply.statusOf(exchange.parameter("status"), lease);
     var format = exchange.parameter("format");
     if (format != null && !format.equals("text")) {
       throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
     }
-    boolean empty = status == 204 && exchange.body().isEmpty();
+    boolean empty = (status == 202 || status == 204) && exchange.body().isEmpty();
     boolean isJson = Retries.isSuccess(status) && format == null;
     if (isJson && !empty) {
       // Only the first answer is recorded, so malformed JSON is refused before it can become that.
@@ -55,8 +73,10 @@ record ReplyRoutes(ClientService clientService) {
     }
     var text = format == null ? null : wrappedText(exchange, charset);
     var body = text == null ? exchange.body() : ByteString.copyFromUtf8(text);
-    clientService.reply(
-        exchange.subject(), status, body, text == null ? charset : "", withReceipt(exchange));
+    var retryAfter = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.RETRY_AFTER), "");
+    post(
+        new Reply(exchange.subject(), status, body, text == null ? charset : "", lease, retryAfter),
+        withReceipt(exchange));
   }
 
   /** A generated client sends every body as JSON, and so a text as a JSON string. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.frontend.ClaimSender.Claim;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
@@ -34,10 +35,12 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Grants.Grant;
+import dev.fermata.core.worker.calls.LeasedCall;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -133,6 +136,10 @@ final class Tenant {
         .clients
         .messages()
         .send(namespace.stored(id), mailbox, messageId, body, waitMillis, then);
+  }
+
+  void claim(Claim claim, BooleanSupplier isAbandoned, Consumer<Outcome<List<LeasedCall>>> then) {
+    backend.clients.claims().send(claim.in(namespace), isAbandoned, then);
   }
 
   void read(

@@ -2,7 +2,7 @@ package dev.fermata.node.security;
 
 import java.util.Locale;
 
-/** What a client may do. Each role includes those before it. */
+/** What a client may do. Each role includes those before it, except as {@link #WORK} says. */
 public enum Role {
   /** Needs no token. */
   ANYONE,
@@ -12,6 +12,11 @@ public enum Role {
   READ,
   /** Starts and cancels workflows, and runs transactions. */
   SUBMIT,
+  /**
+   * Claims the calls of pulled services, and nothing else. Whoever may submit a purchase must not
+   * be able to approve it, so only the later roles include this one.
+   */
+  WORK,
   /** Deploys code and repairs workflows. It cannot say where services are. */
   DEPLOY,
   /**
@@ -24,15 +29,17 @@ public enum Role {
       case "monitor" -> MONITOR;
       case "read" -> READ;
       case "submit" -> SUBMIT;
+      case "work" -> WORK;
       case "deploy" -> DEPLOY;
       case "admin" -> ADMIN;
       default ->
-          throw new IllegalArgumentException("A role is monitor, read, submit, deploy or admin.");
+          throw new IllegalArgumentException(
+              "A role is monitor, read, submit, work, deploy or admin.");
     };
   }
 
   public boolean includes(Role other) {
-    return compareTo(other) >= 0;
+    return this == WORK ? other == WORK || other == ANYONE : compareTo(other) >= 0;
   }
 
   @Override

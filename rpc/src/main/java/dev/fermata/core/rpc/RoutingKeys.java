@@ -50,7 +50,10 @@ public final class RoutingKeys {
       case PAUSE -> request.getPause().getWorkflow();
       case RESUME -> request.getResume();
       case MIGRATE -> request.getMigrate().getWorkflow();
-      case KIND_NOT_SET -> null;
+      case HEARTBEAT -> request.getHeartbeat().getWorkflow();
+      // A service's broker is where a workflow of that name would have its home.
+      case CLAIM -> request.getClaim().getService();
+      case POLL, KIND_NOT_SET -> null;
     };
   }
 

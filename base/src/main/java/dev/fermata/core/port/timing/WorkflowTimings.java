@@ -37,6 +37,15 @@ public final class WorkflowTimings extends TimingGroup {
   /** The length of each of the two windows over which a home's rates are counted. */
   public static final long METRICS_WINDOW_MILLIS = 5_000;
 
+  /** How long after its leases a claim can be repeated. It outlasts any request for that claim. */
+  public static final long CLAIM_KEPT_MILLIS = 180_000;
+
+  /** How long a home holds a broker's poll for the calls of a pulled service. */
+  public final long callPollMillis = vary(10_000);
+
+  /** How long a broker keeps an offered call that no claim takes. */
+  public final long offerMillis = vary(100);
+
   /** How often a worker looks for workflows to park or evict. */
   public final long workerTickMillis = vary(250);
 

@@ -5,6 +5,7 @@ import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.home.task.LeaderTask;
 import dev.fermata.core.home.task.WorkerPool;
@@ -12,17 +13,22 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.CallPoll;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
+import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.ServiceLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Decides when a home's calls are sent. A new call goes at once if its service has room. All others
  * wait in the {@link CallQueue}: retries, calls over the limit, calls to a service that is down,
  * and detached calls. The dispatcher offers the due ones to a worker, which claims them through the
- * log.
+ * log. The calls of a pulled service always wait, and are offered to the poll of its broker.
  *
  * <p>It keeps bounded state for each service, in {@link ServiceCalls}, and none for a waiting call.
  * Safety does not depend on that state: an offer names the call's generation, so only one claim of
@@ -41,6 +47,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
 
   private final CallQueue queue;
+  private final CallPolls polls;
   private final WorkerPool workerPool;
   private final HomeLog homeLog;
   private final Router router;
@@ -54,7 +61,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   public CallDispatcher(
       int shard,
-      CallQueue queue,
+      WorkflowTable workflows,
       WorkerPool workerPool,
       HomeLog homeLog,
       Router router,
@@ -63,7 +70,8 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       Monitor monitor) {
     this.budget = budget;
     this.shard = shard;
-    this.queue = queue;
+    this.queue = workflows.callQueue();
+    this.polls = new CallPolls(workflows, loop);
     this.workerPool = workerPool;
     this.homeLog = homeLog;
     this.router = router;
@@ -119,8 +127,22 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     then.run();
   }
 
-  public Set<String> ratedServices() {
-    return router.view().getServiceRatesMap().keySet();
+  /** The services whose calls go back to the queue when their sender is lost. */
+  public Set<String> queuedServices() {
+    var view = router.view();
+    var names = new TreeSet<>(view.getServiceRatesMap().keySet());
+    view.getServicesMap().keySet().stream()
+        .filter(name -> PulledServices.isPulled(view, name))
+        .forEach(names::add);
+    return names;
+  }
+
+  /** Answers a broker once some calls of its service may go. */
+  public void poll(CallPoll poll, Consumer<HomeResponse> reply) {
+    var service = service(poll.getService());
+    service.polledBy(poll);
+    polls.add(poll, reply);
+    dispatchSoon(service);
   }
 
   /** Whether any call waits in the queue, and so needs shard time to advance. */
@@ -151,6 +173,8 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       shown.setLastError("the service has no address").clearNextTry();
     } else if (call.getLastError().isEmpty() && service != null && service.health.isDown()) {
       shown.setLastError("held back, since the service keeps failing");
+    } else if (call.getLastError().isEmpty() && service != null && service.isPulled()) {
+      shown.setLastError("it waits for a worker to claim it");
     }
     return shown.build();
   }
@@ -160,6 +184,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   @Override
   public void tick() {
+    polls.tick();
     services.values().forEach(ServiceCalls::tick);
     services.values().removeIf(ServiceCalls::isLongUnused);
     dispatch();
@@ -257,7 +282,17 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       return;
     }
     var wakes = new LinkedHashMap<String, Wake.Builder>();
-    services.values().forEach(service -> service.dispatch(wakes));
+    for (var service : services.values()) {
+      if (service.isPulled()) {
+        var offered = new LinkedHashMap<String, Wake.Builder>();
+        service.dispatch(offered, polls.wanted(service.name));
+        if (!offered.isEmpty()) {
+          polls.offer(service.name, offered);
+        }
+      } else {
+        service.dispatch(wakes, 0);
+      }
+    }
     wakes.forEach((id, wake) -> workerPool.send(workerPool.workerFor(id), wake.setWorkflow(id)));
   }
 

@@ -1,7 +1,9 @@
 package dev.fermata.core.home.calls;
 
+import dev.fermata.core.home.state.Leases;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
+import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.home.task.LeaderTask;
 import dev.fermata.core.home.task.WorkerPool;
 import dev.fermata.core.port.Loop;
@@ -18,8 +20,8 @@ import java.util.Set;
 
 /**
  * Monitors the processes that are sending this home's outside calls. The process to which a call is
- * assigned is its {@link Owner}. When the failure detector reports an owner as gone, a worker is
- * told to take over that owner's calls.
+ * assigned is its {@link Owner}. When the failure detector reports an owner as gone, or a lease has
+ * ended, a worker is told to take over that owner's calls.
  */
 public final class CallSenderMonitor implements LeaderTask {
 
@@ -35,13 +37,15 @@ public final class CallSenderMonitor implements LeaderTask {
 
   private final WorkflowTable workflows;
   private final WorkerPool workerPool;
+  private final HomeLog homeLog;
   private final Pinger pinger;
   private final Loop loop;
   private final Map<Owner, Sender> senders = new LinkedHashMap<>();
   private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
 
   public CallSenderMonitor(
-      WorkflowTable workflows, WorkerPool workerPool, Pinger pinger, Loop loop) {
+      WorkflowTable workflows, WorkerPool workerPool, HomeLog homeLog, Pinger pinger, Loop loop) {
+    this.homeLog = homeLog;
     this.workflows = workflows;
     this.workerPool = workerPool;
     this.pinger = pinger;
@@ -66,13 +70,19 @@ public final class CallSenderMonitor implements LeaderTask {
     senders.values().removeIf(sender -> sender.workflows.isEmpty());
     senders.forEach(
         (owner, sender) -> {
-          // After-commit calls that were restored from an older backup may name no owner.
-          boolean gone = owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
-          if (gone && loop.millis() >= sender.nextReclaimAt) {
+          if (isGone(owner, sender) && loop.millis() >= sender.nextReclaimAt) {
             sender.nextReclaimAt = loop.millis() + loop.timings().workflow().callResendMillis;
             sender.workflows.forEach(workflow -> reclaim(workflow, owner));
           }
         });
+  }
+
+  private boolean isGone(Owner owner, Sender sender) {
+    if (owner.hasLease()) {
+      return Leases.hasEnded(owner, homeLog.now());
+    }
+    // After-commit calls that were restored from an older backup may name no owner.
+    return owner.getNode().isEmpty() || pinger.isGone(owner, sender.knownAt);
   }
 
   private Sender senderOf(Owner owner) {

@@ -10,12 +10,14 @@ import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.CallPoll;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.PermitRequest;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.Prepares;
+import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayDeque;
@@ -50,6 +52,9 @@ final class ServiceCalls {
    * the draining of a backlog.
    */
   private static final int MAX_OFFERS = 32;
+
+  /** The same for a pulled service, whose offers wait for a broker's log entry too. */
+  private static final int MAX_PULLED_OFFERS = 256;
 
   /** Smaller requests are limited only by their number. */
   private static final int MIN_CHARGED_BYTES = 2 << 10;
@@ -116,6 +121,12 @@ final class ServiceCalls {
   /** The kept places whose endings have just been recorded. */
   private int placesOfEndings;
 
+  /** How many offers there may be after this dispatch. */
+  private int maxOffers = MAX_OFFERS;
+
+  /** The broker that has the offers of a pulled service. */
+  private long broker;
+
   private long usedAt;
 
   /** A new leader gives the service the benefit of the doubt. */
@@ -152,7 +163,7 @@ final class ServiceCalls {
   }
 
   private long offered(Section section) {
-    return offers.isEmpty()
+    return offers.isEmpty() || count(section) == 0
         ? 0
         : offers.values().stream().filter(offer -> offer.section == section).count();
   }
@@ -218,7 +229,7 @@ final class ServiceCalls {
    * <p>While the service is down, only the calls of an occasional append are sent, as a probe.
    */
   boolean hasRoomForNewCall(Append append) {
-    if (permits.areNeeded()) {
+    if (permits.areNeeded() || isPulled()) {
       return false;
     } else if (health.isDown()) {
       return roomBesideEndings() > 0 && health.admitsProbe(append.getNonce(), loop.millis());
@@ -228,8 +239,26 @@ final class ServiceCalls {
     return roomBesideEndings() > Math.min(unoffered, MAX_OFFERS);
   }
 
-  /** Adds the calls that may go now to the wakes of their workflows. */
-  void dispatch(Map<String, Wake.Builder> wakes) {
+  boolean isPulled() {
+    return PulledServices.isPulled(router.view(), name);
+  }
+
+  /** Takes back the offers that a broker has declined, and all those of the broker before it. */
+  void polledBy(CallPoll poll) {
+    poll.getDeclinedList().forEach(call -> offers.remove(call.getCall()));
+    if (poll.getWanted() > 0 && poll.getBroker() != broker) {
+      broker = poll.getBroker();
+      offers.clear();
+    }
+  }
+
+  /**
+   * Adds the calls that may go now to the wakes of their workflows.
+   *
+   * @param polled how many calls a broker waits for. It counts only if the service is pulled
+   */
+  void dispatch(Map<String, Wake.Builder> wakes, int polled) {
+    maxOffers = isPulled() ? Math.min(MAX_PULLED_OFFERS, offers.size() + polled) : MAX_OFFERS;
     if (placesOfEndings > 0) {
       permits.reuse(placesOfEndings, () -> offer(Section.ENDING_NEW, wakes));
       placesOfEndings = 0;
@@ -238,7 +267,7 @@ final class ServiceCalls {
       permits.spend();
       loop.soon(releases.remove());
     }
-    if (hasQueued() && hasAddress()) {
+    if (hasQueued() && hasAddress() && offers.size() < maxOffers) {
       offer(wakes);
     }
     if (permits.areNeeded()) {
@@ -504,7 +533,7 @@ final class ServiceCalls {
           case HELD, EARLY_RETRY, RETRY, SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED ->
               roomBesideEndings();
         };
-    return Math.min(room, MAX_OFFERS - offers.size());
+    return Math.min(room, maxOffers - offers.size());
   }
 
   /**

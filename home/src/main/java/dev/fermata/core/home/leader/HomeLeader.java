@@ -12,6 +12,8 @@ import dev.fermata.core.home.children.MissingWorkflows;
 import dev.fermata.core.home.children.StartGuard;
 import dev.fermata.core.home.children.Starters;
 import dev.fermata.core.home.machine.Home;
+import dev.fermata.core.home.pull.ClaimBroker;
+import dev.fermata.core.home.pull.LeaseReports;
 import dev.fermata.core.home.scheduling.BacklogLimit;
 import dev.fermata.core.home.scheduling.WorkflowScheduler;
 import dev.fermata.core.home.state.CallReports;
@@ -78,6 +80,8 @@ public final class HomeLeader implements Home.Listener {
   private final AnswerIntake answerIntake;
   private final MessageIntake messageIntake;
   private final CallDispatcher dispatcher;
+  private final ClaimBroker broker;
+  private final LeaseReports leaseReports;
   private final StartGuard startGuard;
   private final Announcements announcements;
   private final MissingWorkflows missing;
@@ -122,10 +126,11 @@ public final class HomeLeader implements Home.Listener {
             this::watchAgain);
     backlogLimit = new BacklogLimit(scheduler, router);
     slices = new Slices(loop, lane, shard);
-    var callQueue = home.workflows.callQueue();
     dispatcher =
         new CallDispatcher(
-            shard, callQueue, workerPool, homeLog, router, loop, lane.memory(), monitor);
+            shard, home.workflows, workerPool, homeLog, router, loop, lane.memory(), monitor);
+    broker = new ClaimBroker(home.claims, homeLog, router, loop);
+    leaseReports = new LeaseReports(home.workflows, homeLog, loop);
     var stampingLog = new StampingLog(homeLog, home.workflows, positions, loop);
     timers =
         new TimerQueue(
@@ -166,7 +171,8 @@ public final class HomeLeader implements Home.Listener {
             timers,
             homeMetrics,
             dispatcher,
-            new CallSenderMonitor(home.workflows, workerPool, router.pinger(), loop),
+            broker,
+            new CallSenderMonitor(home.workflows, workerPool, homeLog, router.pinger(), loop),
             startGuard,
             announcements,
             appendNotes,
@@ -241,7 +247,16 @@ public final class HomeLeader implements Home.Listener {
       case CHILD -> homeLog.propose(commandOf(request.getChild()).build(), reply);
       case ANNOUNCE -> announcements.record(request.getAnnounce(), reply);
       case APPEND -> append(withWaitIndexed(request.getAppend()), reply);
-      case INPUT -> answerIntake.serve(request.getInput(), reply);
+      case INPUT -> {
+        if (request.getInput().hasLease()) {
+          leaseReports.respond(request.getInput(), reply, answerIntake::serve);
+        } else {
+          answerIntake.serve(request.getInput(), reply);
+        }
+      }
+      case CLAIM -> broker.serve(request.getClaim(), reply);
+      case POLL -> dispatcher.poll(request.getPoll(), reply);
+      case HEARTBEAT -> leaseReports.heartbeat(request.getHeartbeat(), reply);
       case SEND -> messageIntake.serve(request.getSend(), reply);
       case RECLAIM ->
           homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
@@ -441,7 +456,7 @@ public final class HomeLeader implements Home.Listener {
   private Reclaim bounded(Reclaim reclaim) {
     var bounded = reclaim.toBuilder().setMaxBytes(MAX_RECLAIM_BYTES);
     if (reclaim.hasLost()) {
-      bounded.addAllRatedServices(dispatcher.ratedServices());
+      bounded.addAllRatedServices(dispatcher.queuedServices());
     }
     return bounded.build();
   }

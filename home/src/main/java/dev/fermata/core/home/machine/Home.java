@@ -6,6 +6,7 @@ import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.state.AnswerRecorder;
 import dev.fermata.core.home.state.BackupFence;
 import dev.fermata.core.home.state.CallRetries;
+import dev.fermata.core.home.state.Leases;
 import dev.fermata.core.home.state.MessageLog;
 import dev.fermata.core.home.state.OldFailures;
 import dev.fermata.core.home.state.Restores;
@@ -15,6 +16,7 @@ import dev.fermata.core.home.state.Withholding;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.home.tables.AnnouncedChildren.Announcement;
+import dev.fermata.core.home.tables.ClaimRecords;
 import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AnnounceChildren;
@@ -32,6 +34,7 @@ import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.HomeResponse.Refusal;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.LeaseRenewal;
 import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.PauseWorkflow;
@@ -91,6 +94,7 @@ public final class Home {
   public final WorkflowTable workflows;
   public final Attempts attempts;
   public final Retention retention;
+  public final ClaimRecords claims;
   private final BackupFence fence;
   public Listener listener = Listener.NONE;
   private long time;
@@ -105,6 +109,7 @@ public final class Home {
     attempts = new Attempts(store);
     fence = new BackupFence(store);
     retention = new Retention(store, workflows);
+    claims = new ClaimRecords(store);
   }
 
   public HomeResponse apply(HomeCommand command, long shardTime) {
@@ -122,6 +127,14 @@ public final class Home {
       case RECLAIM ->
           change(command.getReclaim().getWorkflow(), w -> reclaim(w, command.getReclaim()));
       case LET_GO -> change(command.getLetGo().getWorkflow(), w -> letGo(w, command.getLetGo()));
+      case CLAIM ->
+          HomeResponse.newBuilder().setClaimed(claims.record(command.getClaim(), time)).build();
+      case FORGET_CLAIMS -> {
+        claims.forgetExpired(time);
+        yield NOTHING;
+      }
+      case HEARTBEAT ->
+          change(command.getHeartbeat().getWorkflow(), w -> renew(w, command.getHeartbeat()));
       case CANCEL -> cancel(command);
       case PAUSE -> fenced(command.getPause().getWorkflow(), command, w -> pause(w, command));
       case RESUME -> fenced(command.getResume(), command, w -> resume(w, command));
@@ -450,11 +463,19 @@ public final class Home {
   }
 
   private HomeResponse reclaim(WorkflowState workflow, Reclaim reclaim) {
-    var sends =
-        Sends.newBuilder()
-            .setTrace(workflow.start().getTrace())
-            .addAllIntents(workflow.reclaim(reclaim, time, workflows.restores().markOf(workflow)));
+    var given = workflow.reclaim(reclaim, time, workflows.restores().markOf(workflow));
+    if (reclaim.getNewOwner().hasLease()) {
+      given = new Leases(workflow.calls()).begin(given, reclaim.getNonce(), time);
+    }
+    var sends = Sends.newBuilder().setTrace(workflow.start().getTrace()).addAllIntents(given);
     return HomeResponse.newBuilder().setSends(sends).build();
+  }
+
+  private HomeResponse renew(WorkflowState workflow, LeaseRenewal beat) {
+    boolean lasts = new Leases(workflow.calls()).renew(beat.getCall(), beat.getLease(), time);
+    return HomeResponse.newBuilder()
+        .setReceipt(lasts ? Receipt.RECORDED : Receipt.TOO_LATE)
+        .build();
   }
 
   private static HomeResponse letGo(WorkflowState workflow, LetGo grant) {

@@ -16,7 +16,7 @@ public final class CallsBySender {
     var calls = new LinkedHashMap<String, List<String>>();
     for (var entry : table.open) {
       var owner = entry.delivery == null ? null : entry.delivery.owner();
-      if (owner != null && entry.deadline != 0 && entry.deadline <= time) {
+      if (owner != null && !owner.hasLease() && entry.deadline != 0 && entry.deadline <= time) {
         add(calls, owner.getNode(), entry);
       }
     }

@@ -218,6 +218,11 @@ final class Delivery extends KeptIntent {
     return owner;
   }
 
+  void renewLease(Owner holder) {
+    invariant(owner != null && owner.hasLease(), "%s: a call has no lease to renew", workflow);
+    owner = holder;
+  }
+
   boolean wasGivenBy(long request) {
     return owner != null && nonce == request;
   }

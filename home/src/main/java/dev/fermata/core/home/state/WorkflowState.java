@@ -404,7 +404,8 @@ public final class WorkflowState {
       handovers += handover.ofDueCalls() ? 1 : 0;
     } else if (!reclaim.getCall().isEmpty()) {
       handover.ofBrokenCall();
-    } else if (reclaim.getHandovers() == handovers) {
+    } else if (reclaim.getHandovers() == handovers || reclaim.getLost().hasLease()) {
+      // An ended lease never gets calls again, so a late duplicate finds none to take.
       handovers++;
       handover.ofLostSender();
     }

@@ -6,6 +6,7 @@ import static dev.fermata.core.rpc.validation.Rules.require;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.CallClaim;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.HistoryCursor;
 import dev.fermata.core.schema.HomeRequest;
@@ -27,7 +28,17 @@ final class HomeRules {
   static void check(HomeRequest request, int shards) {
     switch (request.getKindCase()) {
       case APPEND -> check(request.getAppend(), shards);
-      case INPUT -> checkAnswers(request.getInput().getAnswersList());
+      case INPUT -> {
+        var input = request.getInput();
+        require(!input.hasLease() || input.getAnswersCount() == 1, "a lease has one response");
+        checkAnswers(input.getAnswersList());
+      }
+      case CLAIM -> check(request.getClaim());
+      case POLL -> {
+        checkWait(request.getPoll().getWaitMillis());
+        require(request.getPoll().getWanted() >= 0, "it polls for less than nothing");
+      }
+      case RECLAIM -> checkWait(request.getReclaim().getNewOwner().getLease().getMillis());
       case MIGRATE -> check(request.getMigrate());
       case AWAIT -> checkWait(request.getAwait().getWaitMillis());
       case LOAD -> {
@@ -39,7 +50,7 @@ final class HomeRules {
           ANNOUNCE,
           CHILDREN_OF,
           LOOK_UP,
-          RECLAIM,
+          HEARTBEAT,
           RESOLVE_CALLS,
           SEND,
           CANCEL,
@@ -57,6 +68,13 @@ final class HomeRules {
     if (request.getCalls().hasNamespace()) {
       var _ = Namespace.named(request.getCalls().getNamespace());
     }
+  }
+
+  private static void check(CallClaim claim) {
+    checkWait(claim.getWaitMillis());
+    checkWait(claim.getLeaseMillis());
+    require(claim.getLimit() > 0, "it claims nothing");
+    require(claim.getCallsCount() == 0, "only a broker chooses a claim's calls");
   }
 
   private static void check(Extract extract) {

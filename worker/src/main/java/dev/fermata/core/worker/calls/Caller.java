@@ -13,7 +13,6 @@ import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.AwaitCut;
-import dev.fermata.core.schema.FailedAttempt;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
@@ -21,10 +20,10 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
-import dev.fermata.core.service.DeclaredCharsets;
+import dev.fermata.core.service.CallResults;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.service.OnceDeeds;
-import dev.fermata.core.service.Retries;
+import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.view.ViewRefresher;
 import java.util.ArrayList;
@@ -47,18 +46,7 @@ import org.jspecify.annotations.Nullable;
  * word, which no sender can rule out.
  */
 public final class Caller {
-  private static final int OK = 200;
-  private static final int ACCEPTED = 202;
   private static final int NOT_IMPLEMENTED = 501;
-
-  /**
-   * How much is kept of an oversized answer or of a failed attempt's body, so that error pages
-   * cannot fill the log.
-   */
-  private static final int MAX_EXCERPT_BYTES = 16 << 10;
-
-  /** A body that is truncated for its size has at least this much. */
-  private static final int LEAST_OVERSIZED_BYTES = 900 << 10;
 
   /**
    * One call that the request with this nonce has given to this process.
@@ -353,7 +341,7 @@ public final class Caller {
           ByteString.copyFromUtf8(
               "No address is known for '%s'. Deploy with --service %s=URL, or in a test stub it."
                   .formatted(service, service));
-      grant.group.report(grant, answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
+      grant.group.report(grant, CallResults.answer(grant.intent.getCall(), NOT_IMPLEMENTED, body));
     }
   }
 
@@ -449,7 +437,8 @@ public final class Caller {
             intent.getKind() == Intent.Kind.ONCE,
             call);
     var then = reporting(grant);
-    if (stopping && post.once()) {
+    // A home with an older view may have granted a call that must wait for a claim.
+    if ((stopping && post.once()) || baseUrl.equals(PulledServices.ADDRESS)) {
       then.accept(CallTransport.Broken.STALE);
     } else if (grant.repeat) {
       callTransport.repeat(post, intent.getRepeat(), then);
@@ -535,81 +524,7 @@ public final class Caller {
         input.getWorkflow(), HomeRequest.newBuilder().setInput(input), counted(recorded));
   }
 
-  /** Converts a call's result into a report for the home, which alone decides whether to retry. */
   private Answer answerOf(Grant grant, CallTransport.Result result) {
-    return switch (result) {
-      case CallTransport.Responded response -> withSenderNonce(grant, answerOf(grant, response));
-      case CallTransport.Broken broken -> {
-        var attempt = attemptOf(grant).setError(broken.why()).setUnsent(broken.unsent());
-        yield Answer.newBuilder()
-            .setCall(grant.intent.getCall())
-            .setKind(Answer.Kind.LOST)
-            .setAttempt(attempt.setStale(broken.equals(CallTransport.Broken.STALE)))
-            .build();
-      }
-    };
-  }
-
-  private Answer answerOf(Grant grant, CallTransport.Responded response) {
-    var call = grant.intent.getCall();
-    int status = response.status();
-    if (status == ACCEPTED && !grant.intent.getHttp().getAcceptedIsAnswer()) {
-      return Answer.newBuilder().setCall(call).setKind(Answer.Kind.ACCEPTED).build();
-    }
-    if (Retries.isSuccess(status) && grant.intent.getDetached()) {
-      return answer(call, status, ByteString.EMPTY);
-    }
-    boolean truncated = response.truncated() && Retries.isSuccess(status);
-
-    var body = response.body();
-    var answer = draft(call, status, body);
-    if (!Retries.isSuccess(status) || grant.intent.getHttp().getReadsHeaders()) {
-      answer.addAllHeaders(response.headers());
-    }
-    answer.setCharset(DeclaredCharsets.of(response.headers()));
-    boolean retried = Retries.retries(grant.intent, status);
-    boolean tokenRejected =
-        response.tokenRejected() && !retried && grant.intent.getKind() == Intent.Kind.KEYED;
-    if (retried || tokenRejected || Retries.mayMeanInProgress(grant.intent, status)) {
-      long retryAfter = Retries.retryAfterMillis(response.headers(), loop.wallMillis());
-      answer.setAttempt(
-          attemptOf(grant).setRetryAfterMillis(retryAfter).setTokenRejected(tokenRejected));
-    }
-    // A body that only lacks a proven end is kept whole, since it may be a whole document.
-    answer.setUnended(truncated && body.size() < LEAST_OVERSIZED_BYTES);
-    if (answer.hasAttempt() || (response.truncated() && !answer.getUnended())) {
-      answer.setBody(body.substring(0, Math.min(body.size(), MAX_EXCERPT_BYTES)));
-    }
-    return answer.setTruncated(truncated).build();
-  }
-
-  /**
-   * Ties a detached call's 202 or refusal to this attempt. Such a call can be resent after either,
-   * and a late copy of the report must not count for the new attempt.
-   */
-  private static Answer withSenderNonce(Grant grant, Answer answer) {
-    boolean needed =
-        grant.intent.getDetached() && answer.getKind() != Answer.Kind.VALUE && !answer.hasAttempt();
-    boolean refusesEnd = grant.intent.getTellsEnd() && answer.getKind() == Answer.Kind.FAILED;
-    var marked = refusesEnd ? answer.toBuilder().setRefusesEnd(true).build() : answer;
-    return needed ? marked.toBuilder().setSenderNonce(grant.nonce).build() : marked;
-  }
-
-  private FailedAttempt.Builder attemptOf(Grant grant) {
-    return FailedAttempt.newBuilder()
-        .setNonce(grant.nonce)
-        .setEarlyRetries(true)
-        .setWallMillis(loop.wallMillis());
-  }
-
-  /** Builds an answer from a service's response, or from a reply that the service posted later. */
-  public static Answer answer(ByteString call, int status, ByteString body) {
-    return draft(call, status, body).build();
-  }
-
-  private static Answer.Builder draft(ByteString call, int status, ByteString body) {
-    var kind = Retries.isSuccess(status) ? Answer.Kind.VALUE : Answer.Kind.FAILED;
-    var answer = Answer.newBuilder().setCall(call).setKind(kind).setBody(body);
-    return answer.setStatus(status == OK ? 0 : status);
+    return new CallResults(grant.intent, grant.nonce, loop).answerOf(result);
   }
 }
