@@ -30,7 +30,7 @@ public final class TokenCommand implements Runnable {
       required = true,
       showDefaultValue = Visibility.NEVER,
       description =
-          "monitor, for the metrics of all namespaces; read; submit, which also starts and cancels; deploy, which also deploys and repairs; or admin.")
+          "monitor, for the metrics of all namespaces; read; submit, which also starts and cancels; work, which only claims calls; deploy, which also deploys and repairs; or admin.")
   private String role = "";
 
   @Option(

@@ -111,6 +111,8 @@ class NamespacesIT {
             this::resolveCalls,
             this::runTriggers,
             this::cancel,
+            this::startPulled,
+            this::pull,
             this::grant);
     steps.forEach(teams::forEach);
 
@@ -239,6 +241,24 @@ class NamespacesIT {
   private void cancel(Team team) {
     team.ask(202, "PUT /v1/workflows/{id}", "doomed", team.deal());
     assertThat(team.ask(200, "DELETE /v1/workflows/{id}", "doomed")).contains("cancelled");
+  }
+
+  private void startPulled(Team team) {
+    var pulled = "?service=printer%3Dpull";
+    var jar = Program.pack(List.of(Printing.class)).toByteArray();
+    team.ask(Role.DEPLOY, 403, "POST /v1/admin/programs", pulled, jar);
+    team.ask(Role.ADMIN, 200, "POST /v1/admin/programs", pulled, jar);
+    var job = "{'type': 'print', 'input': {'text': '%s'}}".formatted(team.mark);
+    team.ask(202, "PUT /v1/workflows/{id}", "job", job);
+  }
+
+  private void pull(Team team) {
+    var claim = "PUT /v1/services/{name}/claims/{id}";
+    var same = "printer/claims/same?wait=60s&limit=10";
+    team.ask(Role.SUBMIT, 403, claim, same, new byte[0]);
+    assertThat(team.ask(Role.WORK, 200, claim, same, new byte[0]))
+        .contains(team.mark, "\"workflow\":\"job\"");
+    team.ask(Role.WORK, 403, "GET /v1/workflows/{id}", "job", new byte[0]);
   }
 
   private void grant(Team team) {

@@ -103,7 +103,24 @@ class OpenApiIT {
         rig.http.upload(rig.http.stamped("/v1/admin/programs"), Rig.TIDEWELL));
     checked(400, "POST /v1/admin/backups", rig.http.post("/v1/admin/backups", "no protobuf"));
 
+    pull();
+
     assertThat(tried).isEqualTo(api.operations());
+  }
+
+  private void pull() throws IOException {
+    rig.deployPulled();
+    rig.http
+        .put("/v1/workflows/described-pull", "{'type': 'print', 'input': {'text': 'x'}}")
+        .is(202);
+    var claim = "PUT /v1/services/{name}/claims/{id}";
+    ask(200, claim, "printer/claims/described?wait=30s");
+    ask(409, claim, "credit/claims/described");
+    var call = rig.http.put("/v1/services/printer/claims/described", "").is(200).at("/calls/0");
+    var token = call.path("token").asText();
+    var beat = token + "/heartbeat?lease=" + call.path("lease").asText();
+    ask(200, "POST /v1/replies/{token}/heartbeat", beat);
+    ask(200, "POST /v1/replies/{token}", token, "{'text': 'y'}");
   }
 
   private void liveAndDie() {

@@ -4,6 +4,7 @@ import static dev.fermata.cli.contract.Cli.fermata;
 import static java.util.Comparator.reverseOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +55,14 @@ final class Rig implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Deploys {@link Printing}, whose service is pulled. */
+  void deployPulled() throws IOException {
+    var jar =
+        Files.write(
+            dir.resolve("printing.jar"), Program.pack(List.of(Printing.class)).toByteArray());
+    fermata("deploy", jar, "--cluster", url(), "--service", "printer=pull").succeeds();
   }
 
   String url() {

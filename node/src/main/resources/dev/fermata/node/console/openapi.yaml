@@ -10,7 +10,7 @@ info:
 
     A secured cluster answers 401 without a valid token, and 403 if its role is too low. Under `/v1/admin`
     that is `deploy` for programs and workflows, and `admin` for the rest. Elsewhere it is `submit` for
-    changes, `monitor` for the metrics, and `read` for the rest. Replies, the health probes and the console's files need none.
+    changes, `work` for claims, `monitor` for the metrics, and `read` for the rest. Replies, the health probes and the console's files need none.
     A cluster on loopback needs none at all.
 
     Each path has an `x-scope`. With `namespace`, it acts in the token's namespace, or in the one that
@@ -271,7 +271,7 @@ paths:
     x-scope: neutral
     post:
       operationId: reply
-      summary: Answer a call that a service accepted with 202
+      summary: Answer a call that was accepted with 202, or claimed
       description: >
         It is 400 for a success that the program could not read, which is not recorded. It is 410 if the call
         has timed out, was lost or cancelled, or its workflow has ended. But it is 409 if a consumer may ask again under the same key.
@@ -283,8 +283,14 @@ paths:
           schema: { type: string }
         - name: status
           in: query
-          description: Any but 2xx records a failure, which is never retried. 202 is refused.
+          description: Without `lease`, any but 2xx records a failure that is never retried, and 202 is refused.
           schema: { type: integer, minimum: 200, maximum: 599, default: 200 }
+        - name: lease
+          in: query
+          description: >
+            With the lease of a claimed call, a 202 or a failure counts as that response to a pushed call would, with its header
+            `Retry-After`. It ends the lease, and is 410 if the lease has ended already. Any other success needs no lease.
+          schema: { type: string }
         - name: format
           in: query
           description: Without this, a success must be JSON, or be empty with the status 204. With it the body is text, or a JSON string of that text if its type is `application/json`.
@@ -302,6 +308,67 @@ paths:
                 required: [repeat]
                 properties:
                   repeat: { type: boolean }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/replies/{token}/heartbeat:
+    x-scope: neutral
+    post:
+      operationId: heartbeat
+      summary: Begin the lease of a claimed call anew
+      description: It is 410 if the lease has ended, or the call has. The worker should then stop.
+      parameters:
+        - { name: token, in: path, required: true, schema: { type: string } }
+        - { name: lease, in: query, required: true, schema: { type: string } }
+      responses:
+        '200':
+          description: The renewal is durable.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: '#/components/responses/Problem' }
+
+  /v1/services/{name}/claims/{id}:
+    x-scope: namespace
+    put:
+      operationId: claimCalls
+      summary: Lease calls of a pulled service
+      description: >
+        After a 5xx or a lost connection, send the same claim to any node. It gets the calls that are still leased to it, and renews their leases.
+        It is 404 if the service is unknown, and 409 if it has an address.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - { name: id, in: path, required: true, description: 'Fresh for each claim, such as a UUID.', schema: { type: string } }
+        - { name: wait, in: query, description: 'How long to wait for a call, up to 60s.', schema: { type: string, default: 0s } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1 } }
+        - { name: lease, in: query, description: From 100ms to 24h., schema: { type: string, default: 30s } }
+      responses:
+        '200':
+          description: The leases are durable. There are no calls if the wait is over.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [calls]
+                properties:
+                  calls:
+                    type: array
+                    items:
+                      type: object
+                      required: [token, lease, call, operation, workflow, key, once, attempt, body]
+                      properties:
+                        token: { type: string, description: For the answer and the heartbeats. }
+                        lease: { type: string }
+                        call: { type: string, description: A pushed call's `Fermata-Call`. }
+                        operation: { type: string }
+                        workflow: { type: string }
+                        key: { type: string, description: A pushed call's `Idempotency-Key`. }
+                        once: { type: boolean, description: It is lost if its lease runs out. }
+                        attempt: { type: integer, description: From 1. }
+                        traceparent: { type: string }
+                        method: { type: string, description: 'This and the next two, only if its operation sets them.' }
+                        target: { type: string }
+                        headers: { type: object, additionalProperties: { type: string } }
+                        body: { description: 'The request. It is a string if it is not JSON, and null if there is none.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/replies:
@@ -332,6 +399,8 @@ paths:
                       status: { type: integer, minimum: 200, maximum: 599, default: 200 }
                       body: { description: The answer. }
                       text: { type: string, description: 'In place of `body`, an answer that is not JSON.' }
+                      lease: { type: string, description: As for a single reply. }
+                      retryAfter: { type: integer, minimum: 1, description: 'With `lease`, the seconds until the next attempt.' }
       responses:
         '200':
           description: One result for each reply, in their order.

@@ -16,6 +16,7 @@ import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
 import dev.fermata.verification.simulation.load.DialogueLoad;
 import dev.fermata.verification.simulation.load.DossierLoad;
+import dev.fermata.verification.simulation.load.JobLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
@@ -58,6 +59,7 @@ public final class Simulation {
   private final TriggerLoad triggers;
   private final DossierLoad dossiers;
   private final TenantLoad tenants;
+  private final JobLoad jobs;
   private final DialogueLoad dialogues;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
@@ -83,6 +85,7 @@ public final class Simulation {
     this.dossiers = new DossierLoad(fleet, clients, services);
     this.tenants = new TenantLoad(fleet, clients, services);
     this.dialogues = new DialogueLoad(fleet, clients, services);
+    this.jobs = new JobLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
     fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
@@ -130,6 +133,7 @@ public final class Simulation {
     finish(triggers::define);
     finish(dossiers::open);
     finish(tenants::open);
+    finish(jobs::open);
     finish(dialogues::open);
     if (archive != null) {
       finish(archive::start);
@@ -189,6 +193,7 @@ public final class Simulation {
     finish.accept(() -> dossiers.closeAt(newClients));
     finish.accept(() -> triggers.closeAt(newClients));
     finish.accept(() -> tenants.closeAt(newClients));
+    finish.accept(() -> jobs.closeAt(newClients));
     finish.accept(() -> dialogues.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
@@ -220,6 +225,7 @@ public final class Simulation {
     triggers.useWithin(millis);
     dossiers.useWithin(millis);
     tenants.useWithin(millis);
+    jobs.useWithin(millis);
     dialogues.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));

@@ -230,7 +230,7 @@ final class Region {
     return valueOf(fleet.await(request));
   }
 
-  private static <T> T valueOf(Outcome<T> outcome) {
+  static <T> T valueOf(Outcome<T> outcome) {
     assertThat(outcome).isInstanceOf(Outcome.Done.class);
     return ((Outcome.Done<T>) outcome).value();
   }

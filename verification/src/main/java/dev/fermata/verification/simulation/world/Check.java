@@ -31,6 +31,12 @@ public enum Check {
    */
   ONE_DEED,
 
+  /**
+   * A call has one lease at a time, and a once call one in all. A lease lasts as long as its worker
+   * was told, and a repeat of its claim gets it again.
+   */
+  LEASES,
+
   /** A tuple that cannot be served waits, and every other gets its turn. */
   FAIR_TURNS,
 

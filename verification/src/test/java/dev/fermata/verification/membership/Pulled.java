@@ -1,0 +1,38 @@
+package dev.fermata.verification.membership;
+
+import dev.fermata.api.CallFailed;
+import dev.fermata.api.Flow;
+import dev.fermata.api.Operation;
+import dev.fermata.api.Workflow;
+
+/** Each makes one kind of call to the service {@code pdf}. */
+final class Pulled {
+  record Text(String text) {}
+
+  private static final Operation<Text, Text> RENDER = Operation.of("pdf", "render", Text.class);
+
+  private Pulled() {}
+
+  @Workflow
+  public static Text keyed(Flow flow, Text input) {
+    return answerOrFailure(flow, RENDER.keyed().onCancel("drop"), input);
+  }
+
+  @Workflow
+  public static Text once(Flow flow, Text input) {
+    return answerOrFailure(flow, RENDER, input);
+  }
+
+  @Workflow
+  public static void voted(Flow flow, Text input) {
+    flow.atCommit(RENDER.prepares("confirm", "release"), input);
+  }
+
+  private static Text answerOrFailure(Flow flow, Operation<Text, Text> operation, Text input) {
+    try {
+      return flow.call(operation, input);
+    } catch (CallFailed failed) {
+      return new Text(failed.kind() + " " + failed.status());
+    }
+  }
+}
