@@ -2,8 +2,10 @@ package dev.fermata.verification.simulation.load;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.worker.calls.LeasedCall;
@@ -18,6 +20,7 @@ import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +93,8 @@ public final class JobLoad {
           outcome -> {
             if (!(outcome instanceof Outcome.Done<Status>(var status))) {
               end(isRestored, id, outcome);
+            } else if (status.hasPaused() || status.getAfterCommit().getFailed() > 0) {
+              sendAgain(id, status);
             } else if (!status.hasEnding() || status.getAfterCommit().getPending() > 0) {
               at.later("the job " + id, POLL_MILLIS, () -> await(id));
             } else {
@@ -97,6 +102,19 @@ public final class JobLoad {
               judge(id, status);
             }
           });
+    }
+
+    /** A deed whose lease ran out waits for an operator if its key seems to have expired since. */
+    private void sendAgain(String id, Status status) {
+      if (!isRestored && world.clockJumpsMillis() < Duration.ofHours(23).toMillis()) {
+        world.fail(Check.HONEST_ANSWERS, "the job %s is held up: %s".formatted(id, status));
+      }
+      var failed = ResolveCalls.newBuilder().setWorkflow(id).setOnlyFailed(true).build();
+      var repair = status.hasPaused() ? Intervention.resume(id) : Intervention.resolve(failed);
+      at.<Status>retryUntilKnown(
+          "the repair of " + id,
+          (lane, then) -> lane.clientService().intervene(repair, then),
+          _ -> at.later("the job " + id, POLL_MILLIS, () -> await(id)));
     }
 
     private void judge(String id, Status status) {
