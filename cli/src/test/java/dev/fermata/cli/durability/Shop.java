@@ -21,24 +21,30 @@ final class Shop implements AutoCloseable {
   private static final int RETRIES = 100;
 
   final Rig rig;
+  private final int rate;
   private final Market market;
   private final AtomicLong commits = new AtomicLong();
   private final CompletableFuture<Void> trading;
 
   Shop(Path scratch, Traffic traffic, String... nodeFlags) throws IOException {
-    rig =
-        Rig.start(
-            Setup.local(scratch).with(plan -> plan.shards(4).nodeFlags(List.of(nodeFlags))),
-            Example.TIDEWELL);
+    this(Setup.local(scratch).with(plan -> plan.nodeFlags(List.of(nodeFlags))), traffic, RATE);
+  }
+
+  /**
+   * @param rate purchases a second
+   */
+  Shop(Setup setup, Traffic traffic, int rate) throws IOException {
+    this.rate = rate;
+    rig = Rig.start(setup.with(plan -> plan.shards(4)), Example.TIDEWELL);
     traffic.tune(rig.stubs());
     market = Market.open(rig.driver(), rig.phase(), traffic, 1);
     market.onCommit((_, _) -> commits.incrementAndGet());
     var always = new Window(rig.now(), Long.MAX_VALUE);
-    trading = market.trade(RATE, always, RETRIES, UnaryOperator.identity());
+    trading = market.trade(rate, always, RETRIES, UnaryOperator.identity());
   }
 
   void tradeSome() {
-    Await.follow("purchases to commit", commits::get, commits.get() + 2L * RATE);
+    Await.follow("purchases to commit", commits::get, commits.get() + 2L * rate);
   }
 
   History end() throws IOException {

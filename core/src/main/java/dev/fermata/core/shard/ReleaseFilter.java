@@ -52,11 +52,10 @@ record ReleaseFilter(Router router, Server next) implements Server {
 
   private void serveHome(Request request, Consumer<Response> reply) {
     var home = request.getHome();
-    if (home.getStart().getEncoding() > Encoder.VERSION
-        || home.getChild().getEncoding() > Encoder.VERSION) {
-      next.serve(underOwnRules(request), reply);
-    } else if (Formats.named(request.getFormat()) == router.format()) {
+    if (Formats.named(request.getFormat()) == router.format()) {
       next.serve(request, reply);
+    } else if (home.hasStart() || home.hasChild()) {
+      next.serve(underOwnRules(request), reply);
     } else if (home.hasAppend()) {
       var emptied = request.toBuilder();
       emptied.getHomeBuilder().setAppend(tooLate(home.getAppend()));
@@ -70,7 +69,7 @@ record ReleaseFilter(Router router, Server next) implements Server {
     }
   }
 
-  /** The later release will convert the workflow as any other that this one has run. */
+  /** A start names the rules of the release that will run it, whichever node has taken it in. */
   private static Request underOwnRules(Request request) {
     var own = request.toBuilder();
     var home = own.getHomeBuilder();

@@ -8,7 +8,6 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Migrate;
 import dev.fermata.core.schema.OpenCall;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.workflow.binding.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ record CallMigration(CallTable table, long time) {
   /** Stores what the new program changes, and gives up the calls that it does not make. */
   void apply(Migrate migrate) {
     var verdict = migrate.getVerdict();
-    if (migrate.getEncoding() == Encoder.VERSION) {
+    if (migrate.getEncoding() >= OldAnswerLimit.ENDS_WITH_ENCODING) {
       table.answers.convert();
     }
     table.endConflict(false);

@@ -2,7 +2,6 @@ package dev.fermata.core.home.state;
 
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.tuple.Limits;
-import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.format.OldNotes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param exemptBytes the answers at the last rewind
  */
 record OldAnswerLimit(long exemptBytes) {
+  /** It stays as it is when the encoding rises, or old commands would get other results. */
+  static final int ENDS_WITH_ENCODING = 3;
+
   private static final long MAX_EXEMPT_BYTES = 3L * Limits.MAX_ANSWER_BYTES;
 
   static @Nullable OldAnswerLimit of(WorkflowRecord record) {
     var start = record.getStart();
-    return start.getEncoding() < Encoder.VERSION && !start.getProgram().isEmpty()
+    return start.getEncoding() < ENDS_WITH_ENCODING && !start.getProgram().isEmpty()
         ? new OldAnswerLimit(record.getAnswerBytesBeforeRewind())
         : null;
   }
