@@ -13,6 +13,7 @@ import dev.fermata.verification.driver.S3Server;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** Holds a folder and a real S3 server to the same contract. */
 class ObjectStoresIT {
@@ -67,6 +71,29 @@ class ObjectStoresIT {
   void onlyOneOfRivalWritesWins(String kind) throws IOException {
     var store = open(kind);
     sideBySide(RACES, race -> race(store, "races/" + race));
+  }
+
+  @Test
+  void aBucketWithVersioningKeepsNothingOfADeletedObject() {
+    var url = server.url("archive").replace("s3://bucket/", "s3://versioned/");
+    var endpoint = URI.create(url.substring(url.indexOf("http:")));
+    var builder = S3Client.builder().region(Region.US_EAST_1).endpointOverride(endpoint);
+    try (var s3 = builder.forcePathStyle(true).build()) {
+      s3.createBucket(it -> it.bucket("versioned"));
+      s3.putBucketVersioning(
+          it -> it.bucket("versioned").versioningConfiguration(to -> to.status("Enabled")));
+      var store = StoreClients.open(url);
+      store.create("log/1", bytes("pruned"));
+      store.create("log/10", bytes("kept"));
+
+      store.delete("log/1");
+      store.delete("log/1");
+
+      var left = s3.listObjectVersions(it -> it.bucket("versioned"));
+      assertThat(left.versions()).extracting(ObjectVersion::key).containsExactly("archive/log/10");
+      assertThat(left.deleteMarkers()).isEmpty();
+      assertThat(store.get("log/1")).isNull();
+    }
   }
 
   /** Two copies of one disk could both redeem its stop token there. */

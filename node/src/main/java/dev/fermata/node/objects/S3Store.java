@@ -6,12 +6,16 @@ import dev.fermata.node.calls.Target;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -32,6 +36,9 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects under one prefix of an S3 bucket, whose service must honour conditional writes. */
 final class S3Store implements ObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
+
+  private static final int FORBIDDEN = 403;
   private static final int PRECONDITION_FAILED = 412;
   private static final int MAX_KEYS_IN_A_PAGE = 1_000;
 
@@ -49,6 +56,9 @@ final class S3Store implements ObjectStore {
   private final String prefix;
   private final String place;
   private volatile boolean honoursIfMatch;
+
+  /** Whether it has refused to delete a version. Its owner may want that, as with Object Lock. */
+  private volatile boolean keepsVersions;
 
   /**
    * @param prefix empty, or ends with '/'
@@ -170,9 +180,43 @@ final class S3Store implements ObjectStore {
         });
   }
 
+  /** A bucket with versioning only hides the object, so its versions are deleted too. */
   @Override
   public void delete(String name) {
-    call(() -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+    var key = prefix + name;
+    var deleted = call(() -> client.deleteObject(it -> it.bucket(bucket).key(key)));
+    if (deleted.versionId() != null && !keepsVersions) {
+      call(() -> deleteVersions(key));
+    }
+  }
+
+  /** The markers that hide the versions go last, so that none of them comes back. */
+  private boolean deleteVersions(String key) {
+    try {
+      var versions = new ArrayList<String>();
+      var markers = new ArrayList<String>();
+      for (var page : client.listObjectVersionsPaginator(it -> it.bucket(bucket).prefix(key))) {
+        page.versions().stream()
+            .filter(it -> it.key().equals(key))
+            .forEach(it -> versions.add(it.versionId()));
+        page.deleteMarkers().stream()
+            .filter(it -> it.key().equals(key))
+            .forEach(it -> markers.add(it.versionId()));
+      }
+      for (var version : Stream.concat(versions.stream(), markers.stream()).toList()) {
+        client.deleteObject(it -> it.bucket(bucket).key(key).versionId(version));
+      }
+    } catch (S3Exception e) {
+      if (e.statusCode() != FORBIDDEN) {
+        throw e;
+      }
+      keepsVersions = true;
+      LOG.warn(
+          "s3://{}/{} keeps the versions of deleted objects, since this node may not list or delete them. Give it those rights, or give the bucket a rule that expires noncurrent versions",
+          bucket,
+          prefix);
+    }
+    return true;
   }
 
   /** Tries a write that must be refused, since some services know only the other condition. */

@@ -5,6 +5,7 @@ import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,8 +22,11 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.TableProperties;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -41,6 +45,9 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   private static final ThreadLocal<BatchBuilder> BUILDERS =
       ThreadLocal.withInitial(BatchBuilder::new);
+
+  /** Stepping over this many rows takes about as long as finding out that they can be skipped. */
+  private static final long LONG_RUN = 128;
 
   final Path folder;
 
@@ -61,6 +68,7 @@ final class Database implements Disk.Reader, AutoCloseable {
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Disk.@Nullable Damage> damage = new AtomicReference<>();
   private final AtomicBoolean stoppedCompacting = new AtomicBoolean();
+  private final EmptyRanges emptyRanges = new EmptyRanges();
   private RocksDB db;
   private boolean closed;
 
@@ -86,17 +94,75 @@ final class Database implements Disk.Reader, AutoCloseable {
         .orElse(null);
   }
 
+  /** Jumps over long runs of deleted rows. Writes that have not returned yet may be missed. */
   @Override
   public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
-    scan(null, from, to, visitor);
+    call(
+        () -> {
+          try (var end = new Slice(to);
+              var reading = new ReadOptions().setIterateUpperBound(end);
+              var entries = db.newIterator(reading.setMaxSkippableInternalKeys(LONG_RUN))) {
+            for (byte[] next = from; Arrays.compareUnsigned(next, to) < 0; ) {
+              byte[] last = null;
+              for (entries.seek(next); entries.isValid(); entries.next()) {
+                last = entries.key();
+                if (!visitor.visit(last, entries.value())) {
+                  return true;
+                }
+              }
+              if (!hasMetALongRun(entries)) {
+                return true;
+              }
+              next = endOfRun(last == null ? next : EmptyRanges.after(last), to, visitor);
+            }
+            return true;
+          }
+        });
   }
 
-  private void scan(@Nullable Snapshot snapshot, byte[] from, byte[] to, Store.Visitor visitor) {
+  private static boolean hasMetALongRun(RocksIterator entries) throws RocksDBException {
+    try {
+      entries.status();
+      return false;
+    } catch (RocksDBException e) {
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  /**
+   * Gets past a long run of deleted rows or old versions, and returns where the scan goes on. It
+   * visits the row behind a run that was not known, since the run may be that row's own versions.
+   */
+  private byte[] endOfRun(byte[] from, byte[] to, Store.Visitor visitor) throws RocksDBException {
+    byte[] known = emptyRanges.endOfRangeAt(from);
+    if (known != null) {
+      return known;
+    }
+    var search = emptyRanges.begin(from.clone(), to.clone());
+    byte[] next = from;
+    byte[] value = null;
+    try (var end = new Slice(to);
+        var reading = new ReadOptions().setIterateUpperBound(end);
+        var entries = db.newIterator(reading)) {
+      entries.seek(from);
+      entries.status();
+      value = entries.isValid() ? entries.value() : null;
+      next = value == null ? to : entries.key();
+    } finally {
+      emptyRanges.end(search, next.clone());
+    }
+    return value != null && visitor.visit(next, value) ? EmptyRanges.after(next) : to;
+  }
+
+  private void scan(Snapshot snapshot, byte[] from, byte[] to, Store.Visitor visitor) {
     call(
         () -> {
           try (var end = new Slice(to);
               var reading = readingAt(snapshot).setIterateUpperBound(end);
-              var entries = db.newIterator(reading.setFillCache(snapshot == null))) {
+              var entries = db.newIterator(reading.setFillCache(false))) {
             entries.seek(from);
             while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
               entries.next();
@@ -107,8 +173,8 @@ final class Database implements Disk.Reader, AutoCloseable {
         });
   }
 
-  private ReadOptions readingAt(@Nullable Snapshot snapshot) {
-    if (snapshot != null && !snapshots.contains(snapshot)) {
+  private ReadOptions readingAt(Snapshot snapshot) {
+    if (!snapshots.contains(snapshot)) {
       throw new Disk.UnreadableException("a snapshot of " + folder + " has been released");
     }
     return new ReadOptions().setSnapshot(snapshot);
@@ -169,6 +235,7 @@ final class Database implements Disk.Reader, AutoCloseable {
               builder.add(change, batch);
             }
             db.write(writing, batch);
+            emptyRanges.onWritten(changes);
             return true;
           }
         });
@@ -296,6 +363,7 @@ final class Database implements Disk.Reader, AutoCloseable {
       if (DatabaseRecovery.mayBeReopened(folder)) {
         closeDb();
         db = RocksDB.open(withoutCompactions, folder.toString());
+        emptyRanges.forget();
         closed = false;
         damage.set(new Disk.Damage(known.description(), false));
         LOG.info("Reopened {} without compactions, so that it takes writes again", folder);
@@ -315,6 +383,19 @@ final class Database implements Disk.Reader, AutoCloseable {
   /** Its size on disk; 0 once it is closed. */
   long bytes() {
     return property("live-sst-files-size") + property("live-blob-file-size");
+  }
+
+  Garbage.Rows rows() {
+    var tables = call(() -> db.getPropertiesOfAllTables().values());
+    return new Garbage.Rows(
+        property("live-sst-files-size"),
+        tables.stream().mapToLong(TableProperties::getNumEntries).sum(),
+        tables.stream().mapToLong(TableProperties::getNumDeletions).sum());
+  }
+
+  /** The values in blob files that earlier compactions have found to be dead. */
+  long knownDeadBlobBytes() {
+    return property("live-blob-file-garbage-size");
   }
 
   /** The size of its memtables, which a flush will put on disk; 0 once it is closed. */

@@ -183,7 +183,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
     int last(int group, Function<byte[], byte @Nullable []> state);
   }
 
-  /** Begins to give back, in the background, the room of what each sweep has deleted. */
+  /** Begins to give back, in the background, the room of what has been deleted. */
   public void compactAfter(Sweeps sweeps) {
     compactor.start(sweeps);
   }
