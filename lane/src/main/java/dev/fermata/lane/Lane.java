@@ -140,6 +140,7 @@ public final class Lane implements Network.Receiver {
             router,
             logs,
             positions,
+            clock,
             new ListedRuns(snapshotsOfTriggers, this::clientOfTriggers, loop),
             (start, type, answer, then) ->
                 programLoader.load(

@@ -1,7 +1,7 @@
 package dev.fermata.cli.workflows;
 
+import dev.fermata.client.Ids;
 import dev.fermata.client.UnknownOutcomeException;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -12,7 +12,7 @@ final class WorkflowId {
   @Option(
       names = "--id",
       showDefaultValue = Visibility.NEVER,
-      description = "Makes it safe to repeat this command. Random if left out.")
+      description = "Makes it safe to repeat this command. A new one is made if left out.")
   @Nullable String given;
 
   /**
@@ -20,7 +20,7 @@ final class WorkflowId {
    * twice.
    */
   <T> T begin(Function<String, T> request) {
-    var id = given == null ? UUID.randomUUID().toString() : given;
+    var id = given == null ? Ids.timed() : given;
     try {
       return request.apply(id);
     } catch (UnknownOutcomeException e) {

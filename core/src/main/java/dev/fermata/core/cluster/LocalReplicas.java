@@ -28,6 +28,7 @@ import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.ReplicaReport;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.view.AgreedClock;
 import dev.fermata.core.view.ControlRequests;
 import dev.fermata.core.view.Positions;
 import dev.fermata.core.view.Views;
@@ -56,6 +57,7 @@ public final class LocalReplicas {
   private final Logs logs;
   private final Images images;
   private final Positions positions;
+  private final AgreedClock agreedClock;
 
   private final TriggerRuns triggerRuns;
   private final ReplyCheck replyCheck;
@@ -89,6 +91,7 @@ public final class LocalReplicas {
       Router router,
       Logs logs,
       Positions positions,
+      AgreedClock agreedClock,
       TriggerRuns triggerRuns,
       ReplyCheck replyCheck) {
     this.nodeState = nodeState;
@@ -99,6 +102,7 @@ public final class LocalReplicas {
     this.logs = logs;
     this.images = new Images(nodeState.self().getNode(), loop);
     this.positions = positions;
+    this.agreedClock = agreedClock;
 
     this.triggerRuns = triggerRuns;
     this.replyCheck = replyCheck;
@@ -240,6 +244,7 @@ public final class LocalReplicas {
         loop,
         scheduler,
         positions,
+        agreedClock,
         triggerRuns,
         replyCheck,
         nodeState.archiveLease(),

@@ -34,6 +34,7 @@ import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.TimedIds;
 import dev.fermata.core.view.GrantGate;
 import dev.fermata.core.view.ViewRefresher;
 import dev.fermata.core.workflow.Program;
@@ -163,7 +164,10 @@ public final class ClientService {
       Consumer<HomeResponse> answered =
           response -> statuses.onStatus(request, id, response, started);
       // A large start has a queue of its own, and a trigger's may wait for another shard.
-      if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
+      if (TimedIds.isFromTheFuture(id, loop.wallMillis())) {
+        var why = "The time in this id lies in the future. Check the clock of the client.";
+        endUnlessRepeat(request, start, new Outcome.Refused<>(Why.INVALID, why), started);
+      } else if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
         request.ask(asked, answered);
       } else {
         request.askThrough(window, asked, answered);

@@ -84,7 +84,7 @@ public final class MessageSender {
       } else if (response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW) {
         request.refuse(Why.NOT_FOUND, "There is no workflow '" + workflow + "'.");
       } else if (response.getRefusal() == HomeResponse.Refusal.ID_USED) {
-        gone(Why.FORGOTTEN, "has ended, and its outcome is no longer kept.");
+        gone(Why.FORGOTTEN, "is not running, and no outcome of it is kept any longer.");
       } else if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
         request.deferForReadOnly();
       } else {

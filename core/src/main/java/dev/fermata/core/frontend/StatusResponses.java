@@ -6,6 +6,7 @@ import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.TimedIds;
 import dev.fermata.core.view.Stamps;
 import java.util.function.Consumer;
 
@@ -23,12 +24,7 @@ record StatusResponses(Router router, Party party) {
           clientRequest.refuse(
               Why.CONFLICT, "The id '" + id + "' was used for another request. Choose a new one.");
       case ID_USED ->
-          clientRequest.refuse(
-              Why.FORGOTTEN,
-              "A request with the id '"
-                  + id
-                  + "' has committed or aborted, and its outcome is no longer kept."
-                  + " A new request needs a new id.");
+          clientRequest.refuse(Why.FORGOTTEN, whyForgotten(id) + " A new request needs a new id.");
       case OVERLOADED ->
           clientRequest.refuseForOverload(
               response.getBacklog().isEmpty() ? ClientRequest.OVERLOADED : response.getBacklog());
@@ -50,6 +46,16 @@ record StatusResponses(Router router, Party party) {
         }
       }
     }
+  }
+
+  private static String whyForgotten(String id) {
+    return TimedIds.uuidOf(id) == null
+        ? "A request with the id '"
+            + id
+            + "' has committed or aborted, and its outcome is no longer kept."
+        : "The id '"
+            + id
+            + "' is too old. If a request had it, that has committed or aborted, and its outcome is no longer kept.";
   }
 
   /** If not, a request about a child still waits for it, and a list names the silent shards. */

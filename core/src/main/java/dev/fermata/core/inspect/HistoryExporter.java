@@ -64,7 +64,9 @@ public final class HistoryExporter<T> {
             response -> {
               if (response.getHome().getRefusal() == HomeResponse.Refusal.ID_USED) {
                 var why =
-                    "'" + first.getWorkflow() + "' has ended, and its outcome is no longer kept.";
+                    "'"
+                        + first.getWorkflow()
+                        + "' is not running, and no outcome of it is kept any longer.";
                 end(new Outcome.Refused<>(Why.FORGOTTEN, why));
               } else if (response.hasHome()) {
                 end(

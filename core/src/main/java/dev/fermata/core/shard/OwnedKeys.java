@@ -3,6 +3,7 @@ package dev.fermata.core.shard;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.CopiedEntry;
 import dev.fermata.core.schema.CopyProgress;
@@ -58,8 +59,13 @@ final class OwnedKeys {
   }
 
   boolean owns(String key) {
+    return ownership == null || ownsHash(Groups.hash(key));
+  }
+
+  boolean ownsHash(long hash) {
     return ownership == null
-        || new ShardMap(ownership.getInitialShards(), ownership.getShards()).shardOf(key) == shard;
+        || new ShardMap(ownership.getInitialShards(), ownership.getShards()).shardOfHash(hash)
+            == shard;
   }
 
   boolean isHomeOf(String workflow) {

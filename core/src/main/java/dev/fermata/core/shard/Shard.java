@@ -37,6 +37,7 @@ import dev.fermata.core.schema.SplitCommand;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.WriteMode;
 import dev.fermata.core.space.Space;
+import dev.fermata.core.view.AgreedClock;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.function.BooleanSupplier;
@@ -91,6 +92,7 @@ public final class Shard implements StateMachine<Command, Object> {
   final Loop loop;
   final LaneScheduler scheduler;
   final Sequencer positions;
+  final AgreedClock agreedClock;
   final TriggerRuns triggerRuns;
   final ReplyCheck replyCheck;
   final Settings settings;
@@ -133,6 +135,7 @@ public final class Shard implements StateMachine<Command, Object> {
       Loop loop,
       LaneScheduler scheduler,
       Sequencer positions,
+      AgreedClock agreedClock,
       TriggerRuns triggerRuns,
       ReplyCheck replyCheck,
       ArchiveLease lease,
@@ -143,6 +146,7 @@ public final class Shard implements StateMachine<Command, Object> {
     this.loop = loop;
     this.scheduler = scheduler;
     this.positions = positions;
+    this.agreedClock = agreedClock;
     this.triggerRuns = triggerRuns;
     this.replyCheck = replyCheck;
     this.lease = lease;

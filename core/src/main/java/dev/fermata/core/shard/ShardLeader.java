@@ -40,6 +40,7 @@ final class ShardLeader implements Server {
   private final BackupLeader backup;
   private final SplitCleaner cleaner;
   private final StrayTickets strayTickets;
+  private final IdExpiry idExpiry;
   private final ShardAdmission admission;
   private final WriteGate gate;
   private final Server front;
@@ -77,6 +78,7 @@ final class ShardLeader implements Server {
     backup = new BackupLeader(shard.number, shard.images, cuts, shard::freeze, shard.loop);
     cleaner = new SplitCleaner(shard, term);
     strayTickets = new StrayTickets(shard);
+    idExpiry = new IdExpiry(shard, term);
     admission =
         new ShardAdmission(
             shard.scheduler, shard.log, home::flowOf, this::refusalOf, this::dispatch);
@@ -200,6 +202,7 @@ final class ShardLeader implements Server {
     }
     cleaner.close();
     strayTickets.close();
+    idExpiry.close();
     programs.close();
     if (collector != null) {
       collector.close();
@@ -251,6 +254,7 @@ final class ShardLeader implements Server {
     if (gate.isOpen()) {
       home.tick();
       strayTickets.tick();
+      idExpiry.tick();
     } else {
       home.tickReadOnly();
     }

@@ -75,6 +75,7 @@ final class SplitCleaner {
     sweep.getWorkflowsList().forEach(shard.home::discard);
     sweep.getBatchesList().forEach(it -> shard.home.keepOnly(it, shard.owned::isHomeOf));
     sweep.getUsedIdsList().forEach(shard.home::discardUsedId);
+    sweep.getKeysOfUsedIdsList().forEach(key -> shard.store.delete(key.toByteArray()));
     shard.owned.sweptUpTo(sweep.getNext());
   }
 
@@ -146,8 +147,8 @@ final class SplitCleaner {
       }
       case FINISHED -> sweep.addBatches(Retention.numberOfBatch(key));
       case USED_IDS -> {
-        if (!shard.owned.isHomeOf(UsedIds.idOf(key))) {
-          sweep.addUsedIds(UsedIds.idOf(key));
+        if (!shard.owned.ownsHash(UsedIds.placementOf(key))) {
+          sweep.addKeysOfUsedIds(ByteString.copyFrom(key));
         }
       }
     }

@@ -30,7 +30,7 @@ class LocalReplicasTest {
             idle(NodeState.Listener.class));
     var router = new Router(node.self(), Lanes.ONE, 0, loop, idle(Network.class));
     var replicas =
-        new LocalReplicas(node, 0, loop, null, router, idle(Logs.class), null, null, null);
+        new LocalReplicas(node, 0, loop, null, router, idle(Logs.class), null, null, null, null);
     var view = View.newBuilder().setVersion(1).addNodes(self);
     view.addGroupsBuilder().addReplicas("n1");
     view.addGroupsBuilder().addReplicas("n1");

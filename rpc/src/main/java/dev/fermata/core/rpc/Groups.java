@@ -49,7 +49,7 @@ public final class Groups {
   }
 
   /** FNV-1a with a final mixing step, so that keys which differ in one digit land far apart. */
-  static long hash(String text) {
+  public static long hash(String text) {
     long hash = 0xcbf29ce484222325L;
     for (byte b : text.getBytes(UTF_8)) {
       hash = (hash ^ (b & 0xff)) * 0x100000001b3L;

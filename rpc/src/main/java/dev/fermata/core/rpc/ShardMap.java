@@ -28,8 +28,13 @@ public record ShardMap(int initial, int count) {
 
   /** A key is any text, and has no namespace, whatever it begins with. */
   public int shardOf(String key) {
+    return shardOfHash(Groups.hash(key));
+  }
+
+  /** The shard of a key that has this {@link Groups#hash}. */
+  public int shardOfHash(long hash) {
     int modulus = modulusBelow(count);
-    int shard = Groups.shardOf(key, 2 * modulus);
+    int shard = (int) Long.remainderUnsigned(hash, 2L * modulus);
     return shard < count ? shard : shard - modulus;
   }
 

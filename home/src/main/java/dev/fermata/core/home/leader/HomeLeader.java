@@ -424,7 +424,7 @@ public final class HomeLeader implements Home.Listener {
     if (request.hasListedAt()) {
       command.setListedAt(request.getListedAt());
     }
-    if (!home.workflows.usedIds().forbid(start) && home.workflows.expect(start.getWorkflow())) {
+    if (!home.workflows.usedIds().mayForbid(start) && home.workflows.expect(start.getWorkflow())) {
       long nonce = loop.random().nextLong() | 1;
       var then = start.getProgram().isEmpty() ? withLatestStatus(reply) : reply;
       long time = homeLog.proposeBatched(command.setStartNonce(nonce).build(), then);

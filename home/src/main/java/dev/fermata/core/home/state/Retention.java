@@ -106,6 +106,9 @@ public final class Retention {
   }
 
   public void purge(Purge purge, long time) {
+    if (purge.getIdsBeforeWallMillis() > 0) {
+      workflows.usedIds().expire(purge.getIdsBeforeWallMillis());
+    }
     for (int i = 0; i < MAX_BATCHES_AT_ONCE && journalsAreDue(purge); i++) {
       purgeJournals(retained.getJournals());
     }

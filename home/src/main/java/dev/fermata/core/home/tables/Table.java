@@ -23,7 +23,11 @@ public enum Table {
   HISTORIES(0x5a),
   BATCHES(0x5b),
   PINS(0x62),
-  USED_IDS(0x63),
+  /** Only formats before 11 wrote it. */
+  OLD_USED_IDS(0x63),
+  USED_IDS(0x64),
+  TIMED_IDS(0x65),
+  ID_HORIZON(0x66),
   ANNOUNCED(0x67),
   BACKUP_FENCE(0x6e),
   RESTORE(0x6d);

@@ -1,6 +1,7 @@
 package dev.fermata.core.home.task;
 
 import dev.fermata.core.schema.Purge;
+import dev.fermata.core.tuple.TimedIds;
 import java.time.Duration;
 
 /**
@@ -26,6 +27,9 @@ public record HomePolicy(
   /** A client may wait this long before it repeats a request, and must then find its outcome. */
   private static final Duration MIN_OUTCOME_RETENTION = Duration.ofMinutes(2);
 
+  /** Being shorter than the usual retention of outcomes, it lets most such ids go with those. */
+  private static final Duration MAX_LIFETIME_OF_TIMED_IDS = Duration.ofDays(1);
+
   public HomePolicy {
     if (journalRetention.toSeconds() < 1 || outcomeRetention.compareTo(journalRetention) < 0) {
       throw new IllegalArgumentException(
@@ -39,6 +43,15 @@ public record HomePolicy(
   /** With no limit on bytes. */
   public HomePolicy(Duration journalRetention, Duration outcomeRetention, boolean runElsewhere) {
     this(journalRetention, outcomeRetention, 0, 0, runElsewhere);
+  }
+
+  /** For how long after its time a timed id can surely start something. */
+  public Duration lifetimeOfTimedIds() {
+    return Duration.ofMillis(
+        Math.clamp(
+            outcomeRetention.toMillis(),
+            TimedIds.CLOCK_TOLERANCE.toMillis(),
+            MAX_LIFETIME_OF_TIMED_IDS.toMillis()));
   }
 
   /** What is to be purged at this shard time. */
