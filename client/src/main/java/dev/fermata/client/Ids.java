@@ -18,7 +18,7 @@ public final class Ids {
    * shorter, and use it for all tries of one request.
    */
   public static String timed() {
-    long high = System.currentTimeMillis() << 16 | VERSION_7 | RANDOM.nextInt(1 << 12);
-    return "t~" + new UUID(high, VARIANT | RANDOM.nextLong() >>> 2);
+    long high = (System.currentTimeMillis() << 16) | VERSION_7 | RANDOM.nextInt(1 << 12);
+    return "t~" + new UUID(high, VARIANT | (RANDOM.nextLong() >>> 2));
   }
 }

@@ -30,6 +30,7 @@ public final class Scenarios implements Iterable<String> {
               entry("death-at-peak", new DeathAtPeak()),
               entry("silent-death", new NodeOutages(Outage.SILENT_DEATH)),
               entry("rolling-restart", new NodeOutages(Outage.ROLLING_RESTART)),
+              entry("rolling-upgrade", new RollingUpgrade()),
               entry("cold-start", new NodeOutages(Outage.COLD_START)),
               entry("node-outages", new NodeOutages(Outage.values())),
               entry("sick-node", new SlowNode()),

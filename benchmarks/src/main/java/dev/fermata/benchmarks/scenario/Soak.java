@@ -2,6 +2,7 @@ package dev.fermata.benchmarks.scenario;
 
 import dev.fermata.benchmarks.purchase.Scorecard;
 import dev.fermata.node.local.Plan;
+import dev.fermata.stubs.Due;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Driver;
 import dev.fermata.verification.driver.Example;
@@ -10,6 +11,7 @@ import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.driver.Rig;
 import dev.fermata.verification.driver.Status;
 import dev.fermata.verification.history.Event.Window;
+import dev.fermata.verification.history.History;
 import dev.fermata.verification.plot.Figures;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,9 +22,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Long trade with short retentions, after which memory and disk must be flat. An order is the
- * user's data and rightly stays, so each is shipped: a transaction takes it and its reservations
- * out again.
+ * Long trade with short retentions, timed ids, deploys and deaths, in which memory, disk and the
+ * p99 must stay flat. An order is the user's data and rightly stays, so each is shipped: a
+ * transaction takes it and its reservations out again.
  */
 final class Soak implements Scenario {
   private static final Duration USUAL = Duration.ofMinutes(30);
@@ -33,6 +35,11 @@ final class Soak implements Scenario {
   /** Without purging, the last third of a run would hold 1.67 times as much as the middle one. */
   private static final double GROWTH = 1.15;
 
+  private static final double P99_GROWTH = 1.5;
+
+  /** So each third has two, and three nodes are alike in each. */
+  private static final int SAMPLES_BETWEEN_DEATHS = 10;
+
   private record Take(String channel, String key, Object match) {}
 
   @Override
@@ -42,6 +49,7 @@ final class Soak implements Scenario {
       var load = terms.load();
       load.traffic().tune(rig.stubs());
       var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
+      market.useTimedIds();
       market.onCommit((purchase, order) -> ship(rig.driver(), purchase, order));
       long length = Await.micros(terms.duration().orElse(USUAL));
       var time = new Window(rig.now(), rig.now() + length);
@@ -54,6 +62,9 @@ final class Soak implements Scenario {
         memory[n] = rig.processes().residentBytes();
         disk[n] = rig.processes().diskBytes();
         card.say("  %,6d MiB resident, %,6d MiB on disk".formatted(memory[n] >> 20, disk[n] >> 20));
+        if (n % SAMPLES_BETWEEN_DEATHS == 0) {
+          deployAndKill(rig, n / SAMPLES_BETWEEN_DEATHS);
+        }
       }
       trading.join();
 
@@ -62,8 +73,27 @@ final class Soak implements Scenario {
       card.note(figures);
       card.atMost("memoryGrowth", growth(memory), GROWTH);
       card.atMost("diskGrowth", growth(disk), GROWTH);
+      card.atMost(
+          "p99Growth", p99OfThird(history, time, 2) / p99OfThird(history, time, 1), P99_GROWTH);
       card.checked(rig.check(history, figures.offered() / 2));
     }
+  }
+
+  private static void deployAndKill(Rig rig, int round) throws IOException {
+    rig.deploy(Example.TIDEWELL, Map.of(), Map.of());
+    // The first node is spared, so that a leak has the whole run in which to show.
+    var others = rig.processes().ids().stream().skip(1).toList();
+    if (others.size() >= 2) {
+      var victim = others.get(round % others.size());
+      rig.processes().kill(victim);
+      rig.processes().restart(victim);
+    }
+  }
+
+  private static double p99OfThird(History history, Window time, int third) {
+    long length = (time.endedAt() - time.beganAt()) / 3;
+    long from = time.beganAt() + third * length;
+    return Figures.of(history, new Window(from, from + length)).answerToAck().p99();
   }
 
   static Plan withShortRetentions(Plan plan) {
@@ -78,7 +108,7 @@ final class Soak implements Scenario {
       var reservation = Map.of("order", order.id(), "quantity", line.quantity());
       takes.add(new Take("reservations", line.item(), reservation));
     }
-    var _ = driver.transact(order.id() + "-shipped", Map.of("take", takes));
+    var _ = driver.transact(Due.after(order.id()), Map.of("take", takes));
   }
 
   /** The mean of the last third over that of the middle one; means smooth compactions out. */

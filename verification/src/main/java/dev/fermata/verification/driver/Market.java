@@ -41,6 +41,7 @@ public final class Market {
 
   private volatile BiConsumer<Purchase, Status> onCommit = (_, _) -> {};
   private volatile @Nullable LongConsumer onRefusedRead;
+  private boolean timesIds;
   private long orders;
 
   private Market(Driver driver, String name, Traffic traffic, long seed) {
@@ -87,6 +88,11 @@ public final class Market {
   /** From now on a refused read is not tried again. The listener is told when it was due. */
   public void dropRefusedReads(LongConsumer listener) {
     onRefusedRead = listener;
+  }
+
+  /** Gives traded purchases ids that the cluster can forget. Only one market may do that. */
+  public void useTimedIds() {
+    timesIds = true;
   }
 
   public String nextId() {
@@ -144,7 +150,8 @@ public final class Market {
 
   private void arrive(long at, int retries, UnaryOperator<Purchase> vary) {
     if (random.nextDouble(1 + traffic.reads()) < 1) {
-      var id = Due.stamp(nextId(), at + traffic.approvalMillis() * 1000);
+      long dueAt = at + traffic.approvalMillis() * 1000;
+      var id = timesIds ? Due.timed(orders++, dueAt) : Due.stamp(nextId(), dueAt);
       var purchase = vary.apply(nextPurchase());
       var input = Json.write(purchase);
       var _ =

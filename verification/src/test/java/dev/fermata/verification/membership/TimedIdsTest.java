@@ -132,7 +132,7 @@ class TimedIdsTest {
   }
 
   private String idAt(long wallMillis) {
-    return "t~" + new UUID(wallMillis << 16 | 0x7000, Long.MIN_VALUE | ++made);
+    return "t~" + new UUID((wallMillis << 16) | 0x7000, Long.MIN_VALUE | ++made);
   }
 
   private Outcome<Status> put(String id) {
