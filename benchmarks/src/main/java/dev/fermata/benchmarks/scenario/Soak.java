@@ -37,7 +37,7 @@ final class Soak implements Scenario {
 
   private static final double P99_GROWTH = 1.5;
 
-  /** So each third has two, and three nodes are alike in each. */
+  /** So each third of a run has two. */
   private static final int SAMPLES_BETWEEN_DEATHS = 10;
 
   private record Take(String channel, String key, Object match) {}
@@ -59,9 +59,11 @@ final class Soak implements Scenario {
       var disk = new long[SAMPLES];
       for (int n = 0; n < SAMPLES; n++) {
         rig.driver().clock().sleepUntil(time.beganAt() + length * (n + 1) / SAMPLES);
-        memory[n] = rig.processes().residentBytes();
+        memory[n] = rig.processes().residentBytes(rig.processes().ids().getFirst());
         disk[n] = rig.processes().diskBytes();
-        card.say("  %,6d MiB resident, %,6d MiB on disk".formatted(memory[n] >> 20, disk[n] >> 20));
+        card.say(
+            "  %,6d MiB resident on one node, %,6d MiB on disk"
+                .formatted(memory[n] >> 20, disk[n] >> 20));
         if (n % SAMPLES_BETWEEN_DEATHS == 0) {
           deployAndKill(rig, n / SAMPLES_BETWEEN_DEATHS);
         }
@@ -80,8 +82,9 @@ final class Soak implements Scenario {
   }
 
   private static void deployAndKill(Rig rig, int round) throws IOException {
-    rig.deploy(Example.TIDEWELL, Map.of(), Map.of());
-    // The first node is spared, so that a leak has the whole run in which to show.
+    rig.deployVersion(Example.TIDEWELL, round);
+    // The first node is spared, and its memory is measured, so that a leak has the whole run to
+    // show.
     var others = rig.processes().ids().stream().skip(1).toList();
     if (others.size() >= 2) {
       var victim = others.get(round % others.size());

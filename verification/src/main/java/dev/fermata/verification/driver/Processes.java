@@ -121,6 +121,10 @@ public final class Processes {
     return living().mapToLong(node -> residentBytes(node.pid())).sum();
   }
 
+  public long residentBytes(String node) {
+    return residentBytes(cluster.member(node).pid());
+  }
+
   /** What all living nodes have sent to their disks, as the kernel counts it. */
   public long writtenBytes() {
     return living().mapToLong(node -> counter(node.pid(), "io", "write_bytes:")).sum();

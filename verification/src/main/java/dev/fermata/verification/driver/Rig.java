@@ -16,6 +16,8 @@ import dev.fermata.verification.checker.Verdict;
 import dev.fermata.verification.history.Event;
 import dev.fermata.verification.history.History;
 import dev.fermata.verification.history.HistoryFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -24,6 +26,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 
 /**
  * A test harness: a cluster with a program deployed, the stubs and a driver, all recorded in one
@@ -79,6 +84,22 @@ public final class Rig implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       scratch.close();
       throw e;
+    }
+  }
+
+  /** Deploys a program as a JAR that the cluster has not seen, so that every node loads it anew. */
+  public void deployVersion(Example program, int version) throws IOException {
+    var jar = new ByteArrayOutputStream();
+    try (var in = new ZipInputStream(new ByteArrayInputStream(program.jar()));
+        var out = new ZipOutputStream(jar)) {
+      for (var entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
+        out.putNextEntry(new ZipEntry(entry.getName()));
+        in.transferTo(out);
+      }
+      out.setComment("version " + version);
+    }
+    try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
+      client.admin().deploy(jar.toByteArray(), Map.of());
     }
   }
 
