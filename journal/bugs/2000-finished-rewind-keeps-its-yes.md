@@ -1,4 +1,4 @@
-# 2000: A rewind that an earlier release had finished keeps its old yes (open)
+# 2000: A rewind that an earlier release had finished keeps its old yes
 
 **Found by.** A second reading of [the rule for rewinds](../replay-retry-or-pause.md), by a model.
 
@@ -7,12 +7,12 @@ The workflow parks for Eli. After the upgrade Eli approves, and it commits at 90
 
 **Cause.** `OldRewinds.convert` puts replies in doubt only if the run was still behind an earlier one. This run has caught up, and all its matches are true, so nothing reviews it.
 
-**The cure.** Let `History` say whether the workflow has had any rewind, as `may_have_older_rewinds` does for the releases before format 10. Then set a lasting doubt if it has, if it has no `ConversationState`, and if its journal holds a reply.
-A checkpoint hides the replies before it, so a workflow with one must count as having had a reply. A doubt pauses a run only at its next reply, so one that has had its last reply also needs a pause before its commit.
+**The fix.** `History` says whether the workflow has had any rewind. If it has, has no `ConversationState`, and has had a reply, `OldRewinds` sets a lasting doubt. A checkpoint hides the replies before it, so a workflow with one counts as having had a reply.
+A doubt pauses a run only at its next reply, so this one also pauses it before a new deed and before its commit. One waiver ends all three.
 
-**Why it is open.** The cure changes what `OldReleasesIT` expects. Its workflows `rewound` and `rewound-checkpointed` of 804cb734 are of this kind, and today commit "old-yes yes at 2" with no operator. They would need a waiver, as those of earlier releases do.
-That test could not be run in the time that was left.
+The price is a needless pause for a workflow whose rewind came before all its replies. The old release kept only a count of rewinds, so nothing shows that.
 
-**Meanwhile.** Before the upgrade, look at each running workflow whose status shows rewinds, and cancel it if a reply was given for other data.
+**A neighbour, found while fixing it.** A tuple that an earlier release had stored has no position, and so counted as older than all that the workflow had said. If a yes was put just before the upgrade, and a polling workflow found it afterwards,
+it was no reply, and a new price was retried and bought. For a workflow that an earlier release has run, such a tuple now has an unknown date.
 
-**Test.** `OldRewindsTest`, marked `@KnownBug`.
+**Tests.** `OldRewindsTest`, `OldRepliesTest`, and the workflows `rewound` and `rewound-checkpointed` in `OldReleasesIT`.

@@ -25,8 +25,8 @@ final class BoxOffice {
 
   record Ticket(String booking, long cents, List<Price> offers) {}
 
-  private static final Channels<Token> SEATS = Channels.named("seats", Token.class);
-  private static final Channels<Token> PURSES = Channels.named("purses", Token.class);
+  private static final Channels<Token> SEATS = Channels.named("seats", Token.class).asStock();
+  private static final Channels<Token> PURSES = Channels.named("purses", Token.class).asStock();
   private static final Channels<Ticket> SOLD = Channels.named("sold", Ticket.class);
   private static final Channels<Ticket> TICKETS = Channels.named("tickets", Ticket.class);
 

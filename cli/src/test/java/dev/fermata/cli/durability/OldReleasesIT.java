@@ -151,7 +151,7 @@ class OldReleasesIT {
     expectWhatClientsSaw();
     expectATimerToKeepItsDeadline();
     expectParkedWorkflowsToGoOn();
-    expectRewindsToRepeatNothing(release);
+    expectRewindsToRepeatNothing();
     expectAnOwedDeedToPause();
     expectOtherBytesToPause(release);
     if (WITH_NAMESPACES.contains(release)) {
@@ -219,18 +219,16 @@ class OldReleasesIT {
   }
 
   /** Some were rewound by the release, and the others are rewound now. */
-  private void expectRewindsToRepeatNothing(String release) {
+  private void expectRewindsToRepeatNothing() {
     for (var id : List.of("stale", "stale-checkpointed")) {
       var raise = new Transaction().take("prices", id, Map.of(), 1);
       client.transact("raise-" + id, raise.put("prices", id, Map.of("amount", 2), 1));
     }
     List.of("rewound", "rewound-checkpointed", "stale", "stale-checkpointed")
         .forEach(this::approve);
-    if (!release.equals("804cb734")) {
-      // Those releases kept no record of what a rewind had cut off.
-      waive("rewound", Conflicts.OVER_A_REPLY);
-      waive("rewound-checkpointed", Conflicts.OVER_A_REPLY);
-    }
+    // Every release gave a rewound run the replies of the run before it.
+    waive("rewound", Conflicts.OVER_A_REPLY);
+    waive("rewound-checkpointed", Conflicts.OVER_A_REPLY);
     waive("stale", Conflicts.OVER_A_CHANGE);
     waive("stale-checkpointed", Conflicts.OVER_A_CHANGE);
 

@@ -58,7 +58,7 @@ class LateMessagesTest {
   void soIsOneThatLacksNothingOfWhichATraceIsLeft() {
     var first = atTheSecondWait();
     first.settle();
-    var parked = withoutTranscript(first.history()).setMayHaveOlderRewinds(true);
+    var parked = withoutTranscript(first.history()).setHasRewinds(true);
     var question = MigrationQuestion.newBuilder().setWasRewound(true).setHistory(parked).build();
 
     var upgraded = new ExecutionHarness(PROGRAM, parked.addAnswers(yes()).build(), new FakeSpace());
@@ -71,7 +71,7 @@ class LateMessagesTest {
   void andOneThatMayHaveShownOtherLabels() {
     var program = ExecutionHarness.load(Labeller.class);
     var first = new ExecutionHarness(program, "offer", new Labeller.Text("9"), new FakeSpace());
-    var parked = first.history().toBuilder().setMayHaveOlderRewinds(true).addAnswers(yes());
+    var parked = first.history().toBuilder().setHasRewinds(true).addAnswers(yes());
 
     var ending = new ExecutionHarness(program, parked.build(), new FakeSpace()).finish();
 

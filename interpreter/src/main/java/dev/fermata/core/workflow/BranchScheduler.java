@@ -266,13 +266,12 @@ public final class BranchScheduler {
       }
     }
     reader = reader == null ? nextReader(polls) : reader;
-    if (reader != null) {
-      read(reader);
-    } else {
+    if (reader == null) {
       interpreter.hasRested = true;
-      conversation.guard().rest();
+      return conversation.guard().rest();
     }
-    return reader != null;
+    read(reader);
+    return true;
   }
 
   /** After a rewind, every branch gets to its old calls before a wait can find a reply to them. */

@@ -35,10 +35,20 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
       var deeds = ledger.owed().stream().map(CallFacts::getCall).toList();
       return new Found(Conflicts.of(ledger, calls, sender), deeds);
     }
-    return null;
+    var guard = interpreter.conversation().guard();
+    return guard.hasAnOldReply()
+        ? new Found(Conflicts.overAnOldReply(sender), List.of(guard.askForWaiver()))
+        : null;
   }
 
   @Nullable Found beforeAsking() {
+    var ledger = interpreter.ledger();
+    if (interpreter.conversation().guard().hasAnOldReply() && !ledger.isInDebt()) {
+      var sender = calls.firstSender(ledger::isNewDeed);
+      if (sender != null) {
+        return beforeActing(sender);
+      }
+    }
     var asker = calls.hasMemos() ? calls.firstSender(interpreter.forgotten()::has) : null;
     return asker == null
         ? null

@@ -134,6 +134,20 @@ match after the reply. If the channel's tuples answer nobody, declare it with as
             .formatted(where, reply, why, OVER_A_REPLY));
   }
 
+  /**
+   * @param sender the branch that waits for a new deed, or null if the run has returned
+   */
+  static Stop overAnOldReply(@Nullable Branch sender) {
+    return new Stop(
+        REASON,
+"""
+It would %s, but an earlier release has rewound it, and may have given it a reply that was for \
+other data. %s.
+Nothing was committed. Resume the workflow with --waive if its replies hold for the tuples that \
+it has now. Otherwise cancel it."""
+            .formatted(nextActOf(sender), OVER_A_REPLY));
+  }
+
   static Stop overAnUnknownOrder(String channel, Location where) {
     return new Stop(
         REASON,

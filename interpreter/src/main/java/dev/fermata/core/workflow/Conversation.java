@@ -11,9 +11,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Conversation {
   /** What a new run is told of the one before it. */
   public record Inherited(
-      @Nullable ConversationState state, @Nullable RetryTerms terms, boolean mayHaveOlderRewinds) {
+      @Nullable ConversationState state, @Nullable RetryTerms terms, boolean hasRewinds) {
     public static Inherited from(History history) {
       return new Inherited(
           history.hasConversation() ? history.getConversation() : null,
           history.hasRetryTerms() ? history.getRetryTerms() : null,
-          history.getMayHaveOlderRewinds());
+          history.getHasRewinds());
     }
   }
 
@@ -56,9 +54,6 @@ public final class Conversation {
 
   private boolean hasReadData;
 
-  /** The channels on which a look has found nothing since the last sleep began. */
-  private final Set<String> missed = new LinkedHashSet<>();
-
   /** The journal must be at its checkpoint. */
   Conversation(Interpreter interpreter, JournalTail journal, Inherited inherited) {
     this.interpreter = interpreter;
@@ -66,15 +61,13 @@ public final class Conversation {
     var stored = inherited.state();
     state = stored == null ? ConversationState.newBuilder() : stored.toBuilder();
     guard = new ReplyGuard(interpreter, journal, state, inherited);
-    if (state.getFirstTimer() >= journal.length()) {
-      state.clearFirstTimer();
-    }
     // A checkpoint does not say what came before it.
     lastInput = journal.position();
     hasReadData = journal.position() > 0;
     if (stored == null && journal.length() > 0) {
       // An earlier release has run it, which may have said anything after any match.
       state.setEvents(journal.length()).addSayingsBuilder().setEvents(journal.length());
+      state.setPredatesPositions(true);
     }
   }
 
@@ -179,22 +172,18 @@ public final class Conversation {
       return false;
     }
     for (var pick : finding.getPicksList()) {
-      if (mayFindAReply(match, pick.getWant())) {
+      if (match.mayCarryAReply(pick.getWant())) {
         return true;
       }
     }
-    return finding.getCount() > 0 && mayFindAReply(match, 0);
+    return finding.getCount() > 0 && match.mayCarryAReply(0);
   }
 
-  /**
-   * A look for tuples without fields is one at stock, unless it waits, polls or follows a timer.
-   */
-  private boolean mayFindAReply(Wait.Matching match, int want) {
-    return match.mayCarryAReply(want)
-        && (Inputs.listens(match)
-            || !match.isForBareCopies(want)
-            || followsATimer()
-            || state.getPolledChannelsList().contains(match.subject()));
+  /** An earlier release did not record when a tuple was put. */
+  boolean isAnUndatedReply(Wait.Matching match, Finding finding) {
+    return !finding.hasReplyTo()
+        && interpreter.outputs().hash() != 0
+        && mayHoldAReply(match, finding);
   }
 
   /** Adds to a new finding what a review needs to know of its time. The guard may refuse it. */
@@ -209,10 +198,9 @@ public final class Conversation {
     if (!mayHoldAReply(match, finding)) {
       return dated;
     }
-    // A count does not say when its tuples were put.
     var cameAt =
         finding.getPicksCount() == 0
-            ? null
+            ? pages.countedBy(match.wants().getFirst().pattern())
             : pages.cameBy(match.wants(), finding, match::mayCarryAReply);
     return dated.toBuilder().setReplyTo(admit(branch, match, cameAt)).build();
   }
@@ -220,9 +208,11 @@ public final class Conversation {
   /**
    * Returns the `reply_to` of tuples that may be a reply. The guard may refuse them.
    *
-   * @param cameAt when the last of them was put, or null if that is unknown
+   * @param putAt when the last of them was put, or null if that is unknown
    */
-  long admit(Branch branch, Wait.Matching match, @Nullable Position cameAt) {
+  long admit(Branch branch, Wait.Matching match, @Nullable Position putAt) {
+    boolean isUndated = state.getPredatesPositions() && Position.getDefaultInstance().equals(putAt);
+    var cameAt = isUndated ? null : putAt;
     guard.admitTuples(branch, match, cameAt);
     long replyTo = 0;
     for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
@@ -235,19 +225,11 @@ public final class Conversation {
 
   /** Notes a match on the space, before it is journaled. */
   void matching(Wait.Matching match, Finding finding) {
-    if (finding.getReplyTo() > 0) {
+    if (finding.getReplyTo() > 0 || isAnUndatedReply(match, finding)) {
       noteReply();
     }
-    if (finding.getPicksCount() + finding.getCount() == 0
-        && !Inputs.listens(match)
-        && match.mayCarryAReply()
-        && interpreter.outputs().hash() != 0) {
-      missed.add(match.subject());
-    }
     state.setMatchedUntil(Math.max(state.getMatchedUntil(), journal.position() + 1));
-    for (int want = 0; !hasReadData && want < match.wants().size(); want++) {
-      hasReadData = match.mayCarryAReply(want) && !match.isForBareCopies(want);
-    }
+    hasReadData = hasReadData || match.mayCarryAReply();
   }
 
   /**
@@ -256,20 +238,6 @@ public final class Conversation {
   void receiving(Branch branch, String mailbox, int number) {
     guard.admitMessage(branch, mailbox, number);
     noteReply();
-  }
-
-  /**
-   * To sleep after a look that has found nothing is to poll. The state keeps that through all cuts,
-   * since a retry may find the tuple at its first look.
-   */
-  private void notePolls() {
-    if (!missed.isEmpty()
-        && interpreter.tree().branches().stream()
-            .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping)) {
-      missed.removeAll(state.getPolledChannelsList());
-      state.addAllPolledChannels(missed);
-      missed.clear();
-    }
   }
 
   void messageDelivered() {
@@ -285,9 +253,6 @@ public final class Conversation {
     if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {
       lastInput = journal.position();
     }
-    if (call.getKind() == Intent.Kind.TIMER && !followsATimer()) {
-      state.setFirstTimer(journal.position());
-    }
     guard.oldCalls.answered(call.getCall());
   }
 
@@ -301,7 +266,6 @@ public final class Conversation {
    * @param speaks whether the drain shows the outside all that the run has said so far
    */
   ConversationState drain(boolean speaks) {
-    notePolls();
     if (!interpreter.isReplaying()) {
       guard.goLive();
       state.setEvents(journal.length());
@@ -316,7 +280,6 @@ public final class Conversation {
 
   /** The state as of the last drain, with all doubts that the run has taken on since. */
   ConversationState state() {
-    notePolls();
     if (!interpreter.isReplaying()) {
       guard.goLive();
     }
@@ -354,9 +317,5 @@ public final class Conversation {
         ConversationState.Reply.newBuilder()
             .setEvent(journal.position())
             .setState(guard.saidAndRead()));
-  }
-
-  private boolean followsATimer() {
-    return state.hasFirstTimer() && state.getFirstTimer() < journal.position();
   }
 }

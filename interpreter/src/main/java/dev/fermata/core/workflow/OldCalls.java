@@ -90,12 +90,14 @@ final class OldCalls {
   }
 
   /**
-   * Returns a test of whether an answer or a firing must wait for an older one. It holds until the
-   * run next moves, so that a wide fork is searched once and not for each of its answers.
+   * Returns a test by which to pass over the answers and firings that must wait for an older one.
+   * It holds until the run next moves, so a wide fork is searched once and not for each of its
+   * answers.
    */
   Predicate<KnownCall> heldBack() {
-    if (calls.isEmpty()) {
-      return _ -> false;
+    var next = calls.isEmpty() ? null : interpreter.calls().deliverable().first(_ -> true);
+    if (next == null || !calls.contains(Keys.number(next.key))) {
+      return _ -> false; // Only an earlier answer could hold that one back.
     }
     int firstFiring =
         awaited()
@@ -114,6 +116,12 @@ final class OldCalls {
                 && !calls.contains(Keys.number(ended.key))
                 && held.place
                     < Math.min(ended.place, firstFiringOf(Objects.requireNonNull(ended.intent))));
+  }
+
+  /** Whether a branch waits for a timer that has fired in an earlier run. */
+  boolean awaitsATimerAgain() {
+    return awaited()
+        .anyMatch(it -> it.getKind() == Intent.Kind.TIMER && firstFiringOf(it) < Integer.MAX_VALUE);
   }
 
   /** Whether this is an old call that first ended after that place in the order of answers. */

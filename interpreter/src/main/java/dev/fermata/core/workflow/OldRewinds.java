@@ -8,15 +8,13 @@ import dev.fermata.core.schema.journal.TranscriptHead;
 
 /**
  * Reads what releases before format 11 have stored about a workflow's rewinds. If its run was still
- * catching up with an earlier one, every reply is in doubt until an operator waives that.
+ * catching up with an earlier one, every reply is in doubt until an operator waives that. Those
+ * releases gave a rewound run its old replies, so one that has had any cannot commit without a
+ * waiver either.
  */
 record OldRewinds(Interpreter interpreter, JournalTail journal) {
-  /**
-   * The replay must have ended.
-   *
-   * @param mayHaveOlderRewinds whether a release before format 10 may have rewound the workflow
-   */
-  void convert(ConversationState.Builder state, boolean mayHaveOlderRewinds) {
+  /** The replay must have ended. */
+  void convert(ConversationState.Builder state, boolean hasRewinds) {
     var calls = interpreter.calls();
     var memo =
         calls.hasMemos()
@@ -27,13 +25,25 @@ record OldRewinds(Interpreter interpreter, JournalTail journal) {
             ? TranscriptHead.getDefaultInstance()
             : Stored.parse(TranscriptHead.parser(), memo.getBody().toByteArray());
     state.setReplyWaivers(head.getWaivers());
-    // Those releases kept nothing of the reports that they cut off, or of the order of the calls.
+    // The releases before format 10 kept nothing of the reports that they cut off, or of the order
+    // of the calls.
     boolean isUnknown =
         memo == null
-            && mayHaveOlderRewinds
+            && hasRewinds
+            && !interpreter.start().getKeepsTranscript()
             && (interpreter.program().mayReport() || interpreter.outputs().hasSeveralCalls());
-    if (isUnknown || isBehind(head) || calls.facts().stream().anyMatch(it -> isUnsaid(it, head))) {
-      state.getDoubtBuilder().setLasting(true).setKnowsDataChannels(true);
+    // A checkpoint hides the replies before it.
+    boolean hasCheckpoint = journal.sinceCheckpoint() < journal.length();
+    boolean hasOldReply = hasRewinds && (state.getRepliesCount() > 0 || hasCheckpoint);
+    if (isUnknown
+        || hasOldReply
+        || isBehind(head)
+        || calls.facts().stream().anyMatch(it -> isUnsaid(it, head))) {
+      state
+          .getDoubtBuilder()
+          .setLasting(true)
+          .setKnowsDataChannels(true)
+          .setHasOldReply(hasOldReply);
     }
   }
 

@@ -43,10 +43,14 @@ final class Peeks {
     return journal.expected() == null && remembered(peek) == null;
   }
 
-  /** Puts off a new peek, once, if claims are unchecked. The run must then be drained. */
+  /**
+   * Puts off a new peek, once, if claims are unchecked. The run must then be drained. No guess is
+   * stored unchecked, so a run that was just loaded goes on: that check may be why it was loaded.
+   */
   boolean putsOff(Wait.Peeking peek) {
     boolean waits =
         !peek.equals(putOff)
+            && (journal.hasGrown() || !journal.wasAllStored())
             && reading == null
             && interpreter.channels().claims().hasUnchecked()
             && !interpreter.ledger().isOnTrial()

@@ -94,10 +94,13 @@ public final class ReplyGuard {
     }
     isLive = true;
     if (inherited.state() == null) {
-      new OldRewinds(interpreter, journal).convert(state, inherited.mayHaveOlderRewinds());
+      new OldRewinds(interpreter, journal).convert(state, inherited.hasRewinds());
       if (state.hasDoubt()) {
         oldCalls.note(false);
       }
+    }
+    if (isCut && state.hasDoubt()) {
+      state.getDoubtBuilder().clearHoldsUnread();
     }
     if (isCut) {
       oldCalls.note(inherited.terms() != null);
@@ -155,9 +158,32 @@ public final class ReplyGuard {
     }
   }
 
-  /** All branches wait, and no input is left. */
-  void rest() {
+  /** All branches wait, and no input is left. Returns whether that lets held messages through. */
+  boolean rest() {
     state.clearOrderWaived();
+    boolean departs = state.getDoubt().getHoldsUnread() && !oldCalls.awaitsATimerAgain();
+    if (departs) {
+      state.getDoubtBuilder().clearHoldsUnread();
+    }
+    return departs;
+  }
+
+  /**
+   * Whether a message is kept from a retry, since it had come too late for the timeouts which that
+   * runs again. It is not if a newer one would be stuck behind it.
+   */
+  boolean holdsBack(String mailbox, int number) {
+    var doubt = state.getDoubt();
+    int next = number;
+    while (doubt.getHoldsUnread() && contains(doubt.getUnreadList(), mailbox, next)) {
+      next++;
+    }
+    return next > number && interpreter.calls().message(mailbox, next) == null;
+  }
+
+  /** Whether the run may neither send a new deed nor commit without a waiver. */
+  boolean hasAnOldReply() {
+    return isGuarding() && state.getDoubt().getHasOldReply();
   }
 
   void admitMessage(Branch branch, String mailbox, int number) {
@@ -346,6 +372,7 @@ public final class ReplyGuard {
       return;
     }
     for (var range : terms.getMessagesList()) {
+      state.getDoubtBuilder().setHoldsUnread(terms.getHoldsMessages());
       if (!state.getDoubt().getUnreadList().contains(range)) {
         state.getDoubtBuilder().addUnread(range);
       }

@@ -148,11 +148,16 @@ public final class Review {
   }
 
   private boolean mustBeRetried(long match) {
-    boolean isAllThereIs = match == firstChange() && timeline.messagesAfter(match).isEmpty();
+    if (hasEnded() && !timeline.messagesAfter(match).isEmpty()) {
+      return false; // Only a replay shows whether the retry would want those messages.
+    }
     // The tuples that an earlier retry has got are new, and would look like replies in another.
     boolean mayPause = history.getConversation().hasDoubt() && timeline.hasListenedAfter(match);
     return timeline.restartsTimersAfter(match, hasEnded())
-        || (isAllThereIs && hasEnded() && !mayPause && !timeline.hasSeenTheTimeAfter(match));
+        || (match == firstChange()
+            && hasEnded()
+            && !mayPause
+            && !timeline.hasSeenTheTimeAfter(match));
   }
 
   private Ruling.Builder judge(Replay replay) {
@@ -161,7 +166,12 @@ public final class Review {
     var abort = replay.abort();
     boolean saysTheSame = isTrue && replay.saysTheSameAs(base());
     var unanswered = firstUnanswered();
-    if (isTrue
+    boolean leavesMessages = hasEnded() && (saysTheSame || (isTrue && abort != null));
+    if (unanswered != null
+        && !compared.changes.isEmpty()
+        && timeline.restartsTimersAfter(unanswered, hasEnded())) {
+      return retry(unanswered, leavesMessages);
+    } else if (isTrue
         && abort != null
         && (unanswered == null || unanswered != firstChange() || hasEnded())) {
       var ruling = Ruling.Abort.newBuilder().setEnding(abort).addAllClaims(replay.claims());
@@ -175,27 +185,11 @@ public final class Review {
       return adopt(replay);
     } else if (unanswered != null) {
       // A debit after an approval is simply made again. Older matches are judged after that.
-      return retry(saysTheSame ? sparingUnreadMessages(unanswered) : unanswered);
+      return retry(unanswered, leavesMessages);
     } else if (!replay.blockedOn().isEmpty()) {
       return Ruling.newBuilder().setBlocked(claims(replay.blockedOn()));
     }
     return pauseUnlessDecided(replay, saysTheSame);
-  }
-
-  /**
-   * A retry from before a wait would be paused at a message that has come too late for that wait.
-   * So a false match after the last wait goes first, since it may be all that makes a difference.
-   */
-  private long sparingUnreadMessages(long unanswered) {
-    if (timeline.messagesAfter(unanswered).isEmpty()) {
-      return unanswered;
-    }
-    for (var change : compared.changes.tailMap(unanswered, true).entrySet()) {
-      if (!change.getValue().hasTimedOut() && !timeline.hasListenedAfter(change.getKey())) {
-        return change.getKey();
-      }
-    }
-    return unanswered;
   }
 
   private Ruling.Builder pauseUnlessDecided(Replay replay, boolean saysTheSame) {
@@ -243,7 +237,14 @@ public final class Review {
   }
 
   private Ruling.Builder retry(long match) {
-    var terms = RetryTerms.newBuilder().setPosition(present);
+    return retry(match, false);
+  }
+
+  /**
+   * @param leavesMessages whether the replay too has ended without reading the messages that came
+   */
+  private Ruling.Builder retry(long match, boolean leavesMessages) {
+    var terms = RetryTerms.newBuilder().setPosition(present).setHoldsMessages(leavesMessages);
     var data = timeline.dataChannelsFrom(match);
     compared.changes.values().stream()
         .filter(it -> !it.hasTimedOut() && it.was().getPicksCount() > 0)

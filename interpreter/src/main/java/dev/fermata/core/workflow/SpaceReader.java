@@ -74,7 +74,7 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
 
   private Finding find() throws PageWanted {
     // A guess does not say when its tuple was put, so it would count as a reply.
-    boolean mayHearAReply = interpreter.conversation().hasSpoken() && Conversation.listens(match);
+    boolean mayHearAReply = interpreter.conversation().hasSpoken() && match.mayCarryAReply();
     channels().pageCache().allowGuesses(!mayHearAReply);
     boolean wasBlocked = branch.wasBlocked;
     channels().pageCache().readLinearizably(wasBlocked && isAboutToBePassed());

@@ -97,15 +97,18 @@ final class Timeline {
    * decided at the end, or at once if the workflow has only slept.
    */
   boolean restartsTimersAfter(long match, boolean hasEnded) {
-    if (hasListenedAfter(match) && !messagesAfter(match).isEmpty()) {
-      return false; // The wait would be paused at that message, which has come too late for it.
+    if (hasEnded) {
+      return lastTimer > match;
     }
     boolean sleeps =
         !anyAwaitsAReply()
             && interpreter.tree().branches().stream()
                 .anyMatch(it -> it.waitingFor instanceof Wait.Sleeping);
     boolean hasOnlySlept = lastTimeout <= match && (sleeps || lastTimer > match);
-    return hasEnded ? lastTimer > match : hasOnlySlept && messagesAfter(match).isEmpty();
+    // An unread message may yet become its reply, but no deed may be early for that.
+    var sender = interpreter.calls().firstSender(interpreter.ledger()::isNewDeed);
+    return hasOnlySlept
+        && (messagesAfter(match).isEmpty() || (sender != null && lastTimer > match));
   }
 
   boolean hasListenedAfter(long match) {
@@ -185,8 +188,7 @@ final class Timeline {
       repliesByReading.merge(read, finding.getReplyTo(), Math::max);
     } else if (finding.hasReplyTo()) {
       lastPostOrTuple = Math.max(lastPostOrTuple, finding.getReplyTo());
-    } else if (interpreter.conversation().mayHoldAReply(match, finding)) {
-      // An earlier release did not record when the tuple was put.
+    } else if (interpreter.conversation().isAnUndatedReply(match, finding)) {
       lastPostOrTuple = Math.max(lastPostOrTuple, lastSaying);
     }
   }

@@ -7,7 +7,6 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.Want;
 import java.util.List;
 import java.util.Objects;
@@ -54,17 +53,6 @@ public sealed interface Wait {
           && form != Form.RESERVED
           && !asked.isEmpty()
           && !asked.get(want).pattern().channel().isStock();
-    }
-
-    /**
-     * Whether this want only counts or takes equal tuples without fields, as one does with stock
-     * that is not declared.
-     */
-    boolean isForBareCopies(int want) {
-      // On a shared channel, only such a tuple has an exact pattern.
-      return Patterns.isExact(wants.get(want).pattern())
-          || (form == Form.COUNT
-              && asked.get(want).pattern().channel().type().getRecordComponents().length == 0);
     }
 
     /** Whether any want is for committed tuples whose channel is not declared as stock. */

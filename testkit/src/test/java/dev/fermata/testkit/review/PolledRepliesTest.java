@@ -35,12 +35,14 @@ class PolledRepliesTest {
   private final boolean rough;
   private final TestCluster cluster;
   private final Stub<Amount, Amount> boss;
+  private final Stub<Text, Text> mail;
   private Run run;
 
   PolledRepliesTest(boolean rough) {
     this.rough = rough;
     cluster = rough ? TestCluster.resumingAtEveryWait(Polls.class) : TestCluster.of(Polls.class);
-    cluster.stub(Polls.MAIL, Text.class).answer(it -> it);
+    mail = cluster.stub(Polls.MAIL, Text.class);
+    mail.answer(it -> it);
     boss = cluster.stub(Polls.ASK, Amount.class);
     cluster.put(PRICE, new Amount(900));
     cluster.put(RATE, new Amount(1));
@@ -120,8 +122,31 @@ class PolledRepliesTest {
     assertChangedSinceAReply(run);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "exactly", "peek"})
+  void aYesThatIsThereByTheFirstLookBuysAtNoOtherPrice(String how) {
+    start("pollsAfterASlowCall", how);
+    approve();
+    boss.next().answer(new Amount(0));
+    skip(MINUTE);
+    replace(PRICE, 900, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "unit", "count", "units", "exactly", "peek"})
+  void whatWasThereBeforeTheCallIsNoReply(String how) {
+    boss.answer(it -> it);
+    approve();
+    start("pollsAfterASlowCall", how);
+    replace(PRICE, 900, 950);
+
+    assertThat(run.result(Long.class)).isEqualTo(950);
+  }
+
   @Test
-  void undeclaredCountedStockIsNoReply() {
+  void norIsDeclaredStockThatComesAfterIt() {
     start("takesStockAfterACall", "");
     cluster.put(Polls.STOCK, new Unit());
     boss.next().answer(new Amount(0));
@@ -152,6 +177,55 @@ class PolledRepliesTest {
     skip(HOUR.minus(MARGIN));
 
     assertWaits(run);
+    assertThat(run.result(String.class)).isEqualTo("dead");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"returns", "aborts"})
+  void norDoesOneThatHasComeTooLateForItsWait(String how) {
+    start("listensForAnHour", how);
+    skip(HOUR);
+    run.send(DECIDE, "late", YES);
+    replace(LEASE, 1, 2);
+    skip(HOUR.multipliedBy(2).minus(MARGIN));
+    assertWaits(run);
+
+    skip(HOUR.multipliedBy(2));
+    assertThat(run.status().getEnding().getCommitted()).isEqualTo(how.equals("returns"));
+    assertThat(run.status().getEnding().toString()).contains("dead");
+  }
+
+  @Test
+  void aNewMessageIsNotStuckBehindThatOne() {
+    start("listensForAnHour", "returns");
+    skip(HOUR);
+    run.send(DECIDE, "late", YES);
+    replace(LEASE, 1, 2);
+    skip(HOUR.plus(MARGIN));
+    run.send(DECIDE, "timely", YES);
+
+    assertDoubtsAReply(run);
+  }
+
+  @Test
+  void norIsThatOneKeptFromAWaitThatOnlyTheRetryHas() {
+    start("watchesWhileLeased", "");
+    skip(HOUR);
+    run.send(DECIDE, "late", YES);
+    replace(LEASE, 1, 0);
+
+    assertDoubtsAReply(run);
+  }
+
+  @Test
+  void aStrayMessageMakesNoDeedEarly() {
+    start("fences", "");
+    skip(HOUR.minus(MARGIN));
+    run.send(DECIDE, "stray", YES);
+    replace(LEASE, 1, 2);
+    skip(HOUR.minus(MARGIN));
+    assertThat(mail.requests()).isEmpty();
+
     assertThat(run.result(String.class)).isEqualTo("dead");
   }
 

@@ -8,7 +8,7 @@ import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 
-/** Workflows that look for their replies, and do not wait for them. No channel is stock. */
+/** Workflows that look for their replies, and do not wait for them. */
 final class Polls {
   record Unit() {}
 
@@ -25,7 +25,7 @@ final class Polls {
   static final Channel<Text> OWNER = Channels.named("owners", Text.class).at("desk");
   static final Channel<Text> OK = Channels.named("approvals", Text.class).at("chair");
   static final Channel<Unit> NODS = Channels.named("nods", Unit.class).at("chair");
-  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).at("chair");
+  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).asStock().at("chair");
   static final Mailbox<Text, Text> DECIDE = Mailbox.of("decide", Text.class, Text.class);
 
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class).keyed();
@@ -37,6 +37,17 @@ final class Polls {
   static long polls(Flow flow, Text how) {
     var price = flow.read(PRICE);
     flow.call(MAIL, new Text("please"));
+    while (!isApproved(flow, how)) {
+      flow.sleep(HOUR);
+    }
+    flow.sleep(HOUR);
+    return price.cents();
+  }
+
+  @Workflow
+  static long pollsAfterASlowCall(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    flow.call(ASK, new Amount(0));
     while (!isApproved(flow, how)) {
       flow.sleep(HOUR);
     }
@@ -104,6 +115,31 @@ final class Polls {
   }
 
   @Workflow
+  static String fences(Flow flow, Text unused) {
+    var verdict = watches(flow, unused);
+    flow.call(MAIL, new Text(verdict));
+    return verdict;
+  }
+
+  @Workflow
+  static String listensForAnHour(Flow flow, Text how) {
+    var _ = flow.read(LEASE);
+    var verdict = flow.await(DECIDE.next(), HOUR).isPresent() ? "alive" : "dead";
+    flow.sleep(HOUR);
+    if (how.text().equals("aborts")) {
+      throw flow.abort(verdict);
+    }
+    return verdict;
+  }
+
+  @Workflow
+  static String watchesWhileLeased(Flow flow, Text how) {
+    return flow.read(LEASE).cents() > 0
+        ? listensForAnHour(flow, how)
+        : flow.receive(DECIDE).body().text();
+  }
+
+  @Workflow
   static long asksTwice(Flow flow, Text unused) {
     var price = flow.read(PRICE);
     flow.call(ASK, price);
@@ -118,6 +154,7 @@ final class Polls {
     return switch (how.text()) {
       case "unit" -> flow.tryTake(NODS.exactly(new Unit()), 1);
       case "units" -> flow.count(NODS) > 0;
+      case "exactly" -> flow.count(NODS.exactly(new Unit())) > 0;
       case "count" -> flow.count(OK) > 0;
       case "peek" -> flow.peek(OK).isPresent();
       default -> flow.tryTake(OK).isPresent();

@@ -24,7 +24,6 @@ class OldRewindsTest {
    * the state that only format 11 has, is what it would have stored.
    */
   @Test
-  @KnownBug(number = 2000, failsWith = "whether its next reply pauses it")
   void aYesAtTheOldPriceDoesNotBuyAtTheNewOneAfterTheUpgrade(@TempDir Path folder)
       throws Exception {
     var cluster = TestCluster.of(TwoApprovals.class);

@@ -50,6 +50,18 @@ class SandboxedWorkflowsTest {
     assertThat(status.getRewinds()).isZero();
   }
 
+  /** The check before the peek leads to a review, which takes the run's sandbox. */
+  @Test
+  void aPeekGoesOnAfterAHarmlessChange() {
+    this.<Status>done(then -> clients().start("w", "peekLate", json("{}"), "", then));
+    fleet.scheduler.runFor(1_000);
+
+    repriceAndSendAMessage();
+
+    var status = this.<Status>done(then -> clients().status("w", 0, then));
+    assertThat(status.getEnding().getResult().toStringUtf8()).isEqualTo("901");
+  }
+
   @Test
   void aHarmlessChangeIsReplayedAlsoWhereAReadLacksItsGrant() {
     this.<Status>done(then -> clients().start("w", "countBins", json("{}"), "", then));

@@ -27,5 +27,13 @@ final class Watcher {
     return List.of(before, flow.peek(prices).orElseThrow().cents(), minutes);
   }
 
+  @Workflow
+  static long peekLate(Flow flow, Nothing input) {
+    var prices = Channels.named("prices", Price.class).at("");
+    var _ = flow.read(prices);
+    flow.receive(GO);
+    return flow.peek(prices).orElseThrow().cents();
+  }
+
   private Watcher() {}
 }

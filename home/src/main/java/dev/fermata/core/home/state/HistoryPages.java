@@ -90,8 +90,7 @@ public final class HistoryPages {
     if (conversation != null) {
       page.setConversation(conversation);
     }
-    page.setMayHaveOlderRewinds(
-        !workflow.start().getKeepsTranscript() && workflow.chronicle().hasRewinds());
+    page.setHasRewinds(workflow.chronicle().hasRewinds());
     return fill(workflow, HistoryCursor.newBuilder().setEvent(from).setUntil(until).build(), page);
   }
 

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.MultisetHash;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -30,6 +32,7 @@ final class Census {
   private @Nullable Find next;
   private @Nullable Found unopened;
   private @Nullable MultisetHash all;
+  private @Nullable Position lastPut;
 
   Census(Pattern pattern, ByteString reader, boolean atSnapshot) {
     this.pattern = pattern;
@@ -46,6 +49,11 @@ final class Census {
   /** All committed copies that match, malformed or not. Null after several pages of a snapshot. */
   @Nullable MultisetHash all() {
     return all;
+  }
+
+  /** A position by which those copies were put. Null if they did not fit on one page. */
+  @Nullable Position lastPut() {
+    return lastPut;
   }
 
   void found(Found page) {
@@ -76,6 +84,10 @@ final class Census {
     if (page.getNext().isEmpty()) {
       if (isFirst) {
         all = MultisetHash.of(page.getRowsList());
+        lastPut =
+            page.getRowsList().stream()
+                .map(row -> SerialOrder.later(row.getFirstPut(), row.getLastPut()))
+                .reduce(Position.getDefaultInstance(), SerialOrder::later);
       } else if (!atSnapshot) {
         all = new MultisetHash(page.getTotal(), page.getHash());
       }

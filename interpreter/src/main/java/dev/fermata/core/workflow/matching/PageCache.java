@@ -88,6 +88,11 @@ public final class PageCache {
     }
   }
 
+  /**
+   * @param lastPut a position by which those copies were put, or null if that is not known
+   */
+  private record Total(long copies, @Nullable Position lastPut) {}
+
   private record Search(Pattern pattern, ByteString reader) {}
 
   private record Request(Find find, Consumer<Found> then) {}
@@ -96,7 +101,7 @@ public final class PageCache {
   private final Staging staging;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private final Map<Pattern, Cursor> cursorsOfFree = new HashMap<>(0);
-  private Map<Pattern, Long> totals = new HashMap<>();
+  private Map<Pattern, Total> totals = new HashMap<>();
   private final Map<Search, Census> censuses = new HashMap<>(0);
 
   /** In the order of their answers. Two for one pattern would add the same rows twice. */
@@ -281,7 +286,7 @@ public final class PageCache {
     }
     var all = census.all();
     if (all != null) {
-      totals.put(pattern, all.copies());
+      totals.put(pattern, new Total(all.copies(), census.lastPut()));
     }
     return census;
   }
@@ -331,6 +336,12 @@ public final class PageCache {
     return latest;
   }
 
+  /** A position by which all was put that a count has covered, or null if that is not known. */
+  public @Nullable Position countedBy(Pattern pattern) {
+    var total = totals.get(pattern);
+    return total == null ? null : total.lastPut();
+  }
+
   /**
    * A position by which all was put that the finding could have picked in place of its tuples. It
    * is null if that is not known, or if no other tuple would do.
@@ -362,10 +373,13 @@ public final class PageCache {
     if (committed == null) {
       throw ask(
           findOf(pattern).setCountOnly(true).build(),
-          found -> totals.put(pattern, found.getTotal()));
+          found ->
+              totals.put(
+                  pattern,
+                  new Total(found.getTotal(), found.hasLastPut() ? found.getLastPut() : null)));
     }
     // A negative sum means that an earlier claim is stale, which its check will detect.
-    return Math.max(0, Math.addExact(committed, staging.net.of(pattern)));
+    return Math.max(0, Math.addExact(committed.copies(), staging.net.of(pattern)));
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.FreeSearch;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -83,7 +84,7 @@ final class MatchFinder {
   private Found committed(Find find) {
     var pattern = find.getPattern();
     if (find.getCountOnly()) {
-      return Found.newBuilder().setTotal(space.channels.count(pattern)).build();
+      return total(pattern);
     }
     boolean counts = !find.getReader().isEmpty();
     long from = counts ? fitting.skip(find) : FoundPage.ageOf(find.getAfter());
@@ -103,6 +104,19 @@ final class MatchFinder {
     }
     var all = space.channels.hash(pattern);
     return rows.toBuilder().setTotal(all.copies()).setHash(all.hash()).build();
+  }
+
+  private Found total(Pattern pattern) {
+    var found = Found.newBuilder().setTotal(space.channels.count(pattern));
+    if (Patterns.isExact(pattern) && found.getTotal() > 0) {
+      Predicate<StoredTuple> date =
+          it -> {
+            found.setLastPut(SerialOrder.later(it.getFirstPut(), it.getLastPut()));
+            return false;
+          };
+      var _ = space.channels.oldestFirst(pattern, 0, slice(), date);
+    }
+    return found.build();
   }
 
   /** Returns the page if it has enough copies whichever holds commit, or else null. */

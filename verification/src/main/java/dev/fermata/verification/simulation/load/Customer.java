@@ -3,6 +3,7 @@ package dev.fermata.verification.simulation.load;
 import static dev.fermata.verification.simulation.programs.Dialogues.CONFIRM;
 import static dev.fermata.verification.simulation.programs.Dialogues.HEARD;
 import static dev.fermata.verification.simulation.programs.Dialogues.RUNNERS;
+import static dev.fermata.verification.simulation.programs.Dialogues.YES_TO;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
@@ -98,7 +99,7 @@ final class Customer {
     } else if (told >= 0) {
       judge.onTold(text.substring(0, told), text.substring(told + HEARD.length()));
     } else if (text.startsWith(CONFIRM)) {
-      var yes = "yes to " + text;
+      var yes = YES_TO + text;
       reply(
           text, yes, random.scale(1, 500), done -> send(Dialogues.CONFIRMATIONS.name(), yes, done));
     } else if (asks) {
@@ -148,13 +149,20 @@ final class Customer {
     var step = script.stepOf(request);
     var topic = script.topicOf(request);
     long delay = random.scale(1, 2L * step.millis());
-    var text = DialogueScripts.isSteady(script) && random.chance(0.5) ? "yes" : "yes to " + request;
+    var text = DialogueScripts.isSteady(script) && random.chance(0.5) ? "yes" : YES_TO + request;
     if (step.manner() == Manner.ORDER) {
       var order = random.shuffled(RUNNERS);
       reply(request, String.join(",", order), 0, done -> sendInOrder(topic, order, done));
     } else if (step.manner() == Manner.POSTED) {
       reply(request, text, delay, done -> post(token, text, done));
-    } else if (step.manner().getsReplies() && !hasLeft && random.chance(replyRate)) {
+    } else if (!step.manner().getsReplies() || hasLeft || !random.chance(replyRate)) {
+      return;
+    } else if (step.manner().looks()) {
+      var key = topic.key() + "/" + step.name();
+      boolean nods = step.look().isForNods();
+      var tuple = nods ? new Dialogues.Nod() : new Words(text);
+      reply(request, text, delay, done -> put(nods ? "nods" : "words", key, tuple, done));
+    } else {
       boolean byMessage =
           topic.source() == Source.MAILBOX
               || (topic.source() == Source.EITHER && random.chance(0.5));
@@ -224,7 +232,12 @@ final class Customer {
   }
 
   private void put(String key, String text, Runnable then) {
-    var tuple = Map.of("channel", "words", "key", key, "tuple", new Words(text));
+    put("words", key, new Words(text), then);
+  }
+
+  private void put(String channel, String key, Record reply, Runnable then) {
+    var tuple = Map.of("channel", channel, "key", key, "tuple", reply);
+    record.hasPutAReply = true;
     transact(Map.of("put", List.of(tuple)), then);
   }
 

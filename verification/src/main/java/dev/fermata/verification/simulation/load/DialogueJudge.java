@@ -64,8 +64,16 @@ final class DialogueJudge {
     boolean fareMatters = !script.use().peeks() && (!isSteady || script.use() == Use.BOUGHT);
     // A lost seat can retry it, and the clock then changes how often it polls.
     boolean clockMatters = script.takesASeat() && !isSteady;
+    // A late reply undoes a look that found nothing. And one who looks only sleeps, so any change
+    // retries it, and a reply that it has not seen by then is in doubt.
+    boolean hasData = !script.use().peeks() || script.takesASeat();
+    boolean looksMatter =
+        script.steps().stream()
+            .anyMatch(it -> it.claimsSilence() || (it.manner().looks() && hasData));
     require(
-        fareMatters || clockMatters, "a change that makes no difference has paused it: %s", detail);
+        fareMatters || clockMatters || looksMatter,
+        "a change that makes no difference has paused it: %s",
+        detail);
     boolean mayOweADeed = !isSteady && script.steps().stream().anyMatch(Step::byDeeds);
     require(
         record.mayHaveHadAReply() || mayOweADeed,
@@ -89,7 +97,12 @@ final class DialogueJudge {
     if (script.use() == Use.BOUGHT && !isAccepted) {
       exchanges.forEach(this::requireGivenAtTheLastFare);
     }
-    if (!script.use().peeks() && !record.mayHaveHadAReply()) {
+    // A message that no wait has taken is no reply. A tuple may be taken for one at the very end.
+    boolean hasHadAReply =
+        record.hasPutAReply
+            || record.balanceHasChanged
+            || exchanges.stream().anyMatch(it -> it.clockMillis() != 0);
+    if (!script.use().peeks() && !hasHadAReply) {
       minutes.topics().forEach(this::requireTimersSinceTheLastFare);
     }
   }
@@ -168,6 +181,11 @@ final class DialogueJudge {
         heard,
         request);
 
+    require(
+        !step.manner().looks() || heard.equals(NOTHING) || record.replies.containsKey(request),
+        "%s has got '%s', though nobody has replied to it",
+        request,
+        heard);
     if (step.manner() == Manner.ORDER) {
       var order = requireNonNull(record.replyTexts.get(request));
       require(order.equals(heard), "%s came as %s, and not as %s", request, order, heard);
@@ -175,8 +193,10 @@ final class DialogueJudge {
       long due = cameAt(request) + shortestMillis(step);
       var reply = record.replies.get(request);
       require(world.scheduler.millis() >= due, "%s has timed out early", request);
+      // A retry gets what the peeks of the run before it got, whatever it has asked since.
+      boolean mayRepeatPeeks = !isSteady && step.manner().looks() && !step.claimsSilence();
       require(
-          reply == null || reply.acknowledgedAt >= due,
+          reply == null || reply.acknowledgedAt >= due || mayRepeatPeeks,
           "%s has timed out, though its reply came in time",
           request);
     }

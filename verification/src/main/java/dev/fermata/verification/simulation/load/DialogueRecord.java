@@ -39,6 +39,7 @@ final class DialogueRecord {
   int seatLeft;
   int balance;
   boolean balanceHasChanged;
+  boolean hasPutAReply;
 
   int lastFare() {
     return firstFare + fareChanges.size();

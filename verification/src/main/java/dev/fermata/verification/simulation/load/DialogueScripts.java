@@ -1,6 +1,7 @@
 package dev.fermata.verification.simulation.load;
 
 import dev.fermata.verification.simulation.programs.Dialogues.Change;
+import dev.fermata.verification.simulation.programs.Dialogues.Look;
 import dev.fermata.verification.simulation.programs.Dialogues.Manner;
 import dev.fermata.verification.simulation.programs.Dialogues.Script;
 import dev.fermata.verification.simulation.programs.Dialogues.Source;
@@ -35,10 +36,14 @@ final class DialogueScripts {
     return new DialogueScripts(random).script(workflow, number);
   }
 
-  /** Whether neither the fare nor the clock changes any of its calls and waits. */
+  /** Whether neither the fare, the clock nor a late reply changes any of its calls and waits. */
   static boolean isSteady(Script script) {
     return script.steps().stream()
-        .allMatch(it -> it.change() == Change.NONE && it.manner() != Manner.POLLING_UNTIL);
+        .allMatch(
+            it ->
+                it.change() == Change.NONE
+                    && it.manner() != Manner.POLLING_UNTIL
+                    && !it.claimsSilence());
   }
 
   private Script script(String workflow, int number) {
@@ -60,6 +65,7 @@ final class DialogueScripts {
           new Step(
               topic + "." + steps.size(),
               manner,
+              isSteady ? Look.PEEK : random.pick(List.of(Look.values())),
               4 * (int) (manner == Manner.RACE ? random.scale(1, 20) : random.scale(10, 300)),
               manner == Manner.POSTED || random.chance(isSteady ? 0.5 : 0.1),
               random.chance(0.7),

@@ -19,6 +19,8 @@ import java.util.List;
 public final class Dialogues {
   public record Words(String text) {}
 
+  public record Nod() {}
+
   public record Fare(int version) {}
 
   public record Seat(int number) {}
@@ -61,10 +63,34 @@ public final class Dialogues {
     /** For a tuple on each of two channels and for a message, to see which come first. */
     ORDER,
     /** For the answer to a deed, which the customer posts later. */
-    POSTED;
+    POSTED,
+    /** Looks at once and after each of four sleeps, on a channel of that step's own. */
+    LOOKING,
+    /** Sleeps, and then looks there once. */
+    LOOKING_ONCE;
+
+    public boolean looks() {
+      return this == LOOKING || this == LOOKING_ONCE;
+    }
 
     public boolean getsReplies() {
       return this != SLEEP && this != RACE;
+    }
+  }
+
+  /** How a step that does not wait looks for its reply. */
+  public enum Look {
+    PEEK,
+    TAKE,
+    EXACT_READ,
+    COUNT,
+    TAKE_A_NOD,
+    COUNT_NODS,
+    COUNT_EXACT_NODS;
+
+    /** Whether the reply is a tuple without fields. */
+    public boolean isForNods() {
+      return compareTo(TAKE_A_NOD) >= 0;
     }
   }
 
@@ -87,7 +113,18 @@ public final class Dialogues {
    * @param tells whether a call tells the customer what the step has heard
    */
   public record Step(
-      String name, Manner manner, int millis, boolean byDeeds, boolean tells, Change change) {}
+      String name,
+      Manner manner,
+      Look look,
+      int millis,
+      boolean byDeeds,
+      boolean tells,
+      Change change) {
+    /** Whether a reply that comes late makes one of its matches false. */
+    public boolean claimsSilence() {
+      return manner.looks() && look != Look.PEEK;
+    }
+  }
 
   /**
    * @param key that of its channel
@@ -144,6 +181,7 @@ public final class Dialogues {
   public static final String SERVICE = "customer";
   public static final String NOTHING = "nothing";
   public static final String HEARD = " heard ";
+  public static final String YES_TO = "yes to ";
   public static final String DONE = "done";
   public static final List<String> RUNNERS = List.of("left", "right", "courier");
   public static final List<Mailbox<Words, Words>> MAILBOXES =
@@ -160,6 +198,7 @@ public final class Dialogues {
   private static final Channels<Balance> BALANCES = Channels.named("balances", Balance.class);
   private static final Channels<Words> GATES = Channels.named("gates", Words.class).asStock();
   private static final Channels<Words> WORDS = Channels.named("words", Words.class);
+  private static final Channels<Nod> NODS = Channels.named("nods", Nod.class);
   private static final Operation<Words, Words> SAY =
       Operation.of(SERVICE, "say", Words.class).keyed();
 
@@ -259,6 +298,18 @@ public final class Dialogues {
           yield heard;
         }
         case POSTED -> answer;
+        case LOOKING -> {
+          var heard = look(step, request);
+          for (int i = 0; i < 4 && heard.equals(NOTHING); i++) {
+            flow.sleep(time.dividedBy(4));
+            heard = look(step, request);
+          }
+          yield Heard.of(heard);
+        }
+        case LOOKING_ONCE -> {
+          flow.sleep(time);
+          yield Heard.of(look(step, request));
+        }
         case SLEEP, ORDER -> sleep(time);
       };
     }
@@ -272,6 +323,22 @@ public final class Dialogues {
         heard = listen(time.dividedBy(4));
       }
       return heard;
+    }
+
+    /** Where it does not see the words, it takes them for a yes to its request. */
+    private String look(Step step, String request) {
+      var words = WORDS.at(topic.key() + "/" + step.name());
+      var nods = NODS.at(words.key());
+      var yes = YES_TO + request;
+      return switch (step.look()) {
+        case PEEK -> flow.peek(words).map(Words::text).orElse(NOTHING);
+        case TAKE -> flow.tryTake(words).map(Words::text).orElse(NOTHING);
+        case EXACT_READ -> flow.tryRead(words.exactly(new Words(yes))).isPresent() ? yes : NOTHING;
+        case COUNT -> flow.count(words) > 0 ? yes : NOTHING;
+        case TAKE_A_NOD -> flow.tryTake(nods.exactly(new Nod()), 1) ? yes : NOTHING;
+        case COUNT_NODS -> flow.count(nods) > 0 ? yes : NOTHING;
+        case COUNT_EXACT_NODS -> flow.count(nods.exactly(new Nod())) > 0 ? yes : NOTHING;
+      };
     }
 
     private Heard order(Step step, String request) {
