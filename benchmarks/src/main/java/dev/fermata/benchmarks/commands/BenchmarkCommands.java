@@ -12,7 +12,9 @@ import picocli.CommandLine.Model.CommandSpec;
 public final class BenchmarkCommands implements IModelTransformer {
   @Override
   public CommandSpec transform(CommandSpec root) {
-    for (var command : List.of(BenchCommand.class, LoadCommand.class, JudgeCommand.class)) {
+    for (var command :
+        List.of(
+            BenchCommand.class, LoadCommand.class, JudgeCommand.class, YardstickCommand.class)) {
       root.addSubcommand(null, new CommandLine(command));
     }
     return root;

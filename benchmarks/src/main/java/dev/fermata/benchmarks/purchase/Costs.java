@@ -4,6 +4,7 @@ import dev.fermata.verification.driver.Rig;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the nodes of a local cluster have done so far, summed over all of them. Counts are steadier
@@ -12,10 +13,12 @@ import java.util.Map;
 public record Costs(Map<String, Double> totals) {
   private record Counter(String name, String metric) {}
 
+  public static final String ALLOCATED = "allocatedBytes";
+
   private static final String WRITTEN = "diskBytesWritten";
   private static final List<Counter> COUNTERS =
       List.of(
-          new Counter("allocatedBytes", "fermata_allocated_bytes_total"),
+          new Counter(ALLOCATED, "fermata_allocated_bytes_total"),
           new Counter("commands", "fermata_commands_total"),
           new Counter("logBytes", "fermata_log_written_bytes_total"),
           new Counter("fsyncs", "fermata_log_syncs_total"),
@@ -26,8 +29,15 @@ public record Costs(Map<String, Double> totals) {
   public static Costs of(Rig rig) {
     var totals = new LinkedHashMap<String, Double>();
     totals.put(WRITTEN, (double) rig.processes().writtenBytes());
-    for (var url : rig.urls()) {
-      var lines = rig.metricsOf(url).lines().toList();
+    totals.putAll(countersIn(rig.urls().stream().map(rig::metricsOf)));
+    return new Costs(totals);
+  }
+
+  /** Adds up the counters in each node's page of metrics. */
+  public static Map<String, Double> countersIn(Stream<String> pages) {
+    var totals = new LinkedHashMap<String, Double>();
+    for (var page : pages.toList()) {
+      var lines = page.lines().toList();
       for (var counter : COUNTERS) {
         for (var line : lines) {
           if (line.startsWith(counter.metric() + " ")) {
@@ -37,7 +47,7 @@ public record Costs(Map<String, Double> totals) {
         }
       }
     }
-    return new Costs(totals);
+    return totals;
   }
 
   public Costs since(Costs before) {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out which ports can be listened on. */
-final class Ports {
+public final class Ports {
   /** The range is below the ephemeral ports, since those could take a stopped node's port. */
   private static final int FROM = 10_000;
 
@@ -19,7 +19,7 @@ final class Ports {
   private Ports() {}
 
   /** Returns the first of {@code count} consecutive free ports. */
-  static int findFree(int count) {
+  public static int findFree(int count) {
     return ThreadLocalRandom.current()
         .ints(TRIES, FROM, UNTIL)
         .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
