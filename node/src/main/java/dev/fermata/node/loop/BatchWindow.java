@@ -24,12 +24,17 @@ public final class BatchWindow {
 
   private static final double HIGH_USE = 0.52;
 
-  /**
-   * The longest window for a turn. A sync's is longer: a commit needs 20 turns but only 2 syncs.
-   */
+  /** The longest window for a turn. */
   private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(250);
 
-  private static final int TURNS_IN_A_SYNC = 2;
+  /**
+   * A sync's window is longer, since a commit needs 20 turns but only 2 syncs. It goes on growing
+   * as the wait for a lane does, with use / (1 - use), and so stays a small part of a commit's
+   * time.
+   */
+  private static final int MIN_TURNS_IN_A_SYNC = 2;
+
+  private static final int MAX_TURNS_IN_A_SYNC = 6;
 
   /** The longest delay of a batchable write: about the gap between packets to one of 27 peers. */
   private static final long MAX_WRITE_DELAY_MILLIS = 12;
@@ -53,6 +58,7 @@ public final class BatchWindow {
   private double use;
   private long busySamples;
   private volatile long turnNanos;
+  private volatile long syncNanos;
   private volatile long writeDelayMillis;
 
   public BatchWindow() {
@@ -85,12 +91,26 @@ public final class BatchWindow {
     double share =
         busySamples > BURST_SAMPLES ? Math.min((use - LOW_USE) / (HIGH_USE - LOW_USE), 1) : 0;
     turnNanos = (long) (longestTurnNanos * share);
+    double queueing = use / Math.max(1 - use, Double.MIN_NORMAL);
+    double turns =
+        Math.clamp(MIN_TURNS_IN_A_SYNC * queueing, MIN_TURNS_IN_A_SYNC, MAX_TURNS_IN_A_SYNC);
+    syncNanos = (long) (turns * turnNanos);
     writeDelayMillis = (long) (MAX_WRITE_DELAY_MILLIS * share);
+  }
+
+  /** Whether the lanes have been busy for a while. Any thread may ask. */
+  public boolean isOpen() {
+    return turnNanos > 0;
   }
 
   /** The least time from the beginning of one turn to that of the next. */
   long turnNanos() {
     return turnNanos;
+  }
+
+  /** The same for syncs. */
+  long syncNanos() {
+    return syncNanos;
   }
 
   long writeDelayMillis() {
@@ -102,7 +122,7 @@ public final class BatchWindow {
   }
 
   public void sleepAfterSync(long beganAtNanos) {
-    sleepUntil(beganAtNanos + TURNS_IN_A_SYNC * turnNanos);
+    sleepUntil(beganAtNanos + syncNanos);
   }
 
   /**

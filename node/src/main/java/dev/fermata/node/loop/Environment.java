@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.time.ZoneOffset;
 import java.util.Locale;
@@ -33,7 +32,7 @@ public final class Environment {
    * before other threads start.
    */
   public static void useUntranslatedErrors() {
-    if (System.getProperty("os.name").equals("Linux")) {
+    if (Libc.isLinux()) {
       try (var arena = Arena.ofConfined()) {
         callC("setlocale", LC_MESSAGES, arena.allocateFrom("C"));
       }
@@ -47,13 +46,8 @@ public final class Environment {
     }
   }
 
-  @SuppressWarnings("restricted") // A node runs with native access, for RocksDB and Netty.
   private static void callC(String function, int number, MemorySegment pointer) {
-    var linker = Linker.nativeLinker();
-    var handle =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow(function),
-            FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS));
+    var handle = Libc.function(function, FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS));
     try {
       var _ = (MemorySegment) handle.invokeExact(number, pointer);
     } catch (Throwable failure) {

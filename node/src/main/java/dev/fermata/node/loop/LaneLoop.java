@@ -36,6 +36,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
 
   private final SingleThreadEventLoop thread;
   private final BatchWindow batchWindow;
+  private final DistantTimers timers;
   private final Executor helpers;
   private final Executor programLoaders;
   private final Consumer<Throwable> onFailure;
@@ -58,6 +59,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
       Consumer<Throwable> onFailure) {
     this.thread = (SingleThreadEventLoop) thread;
     this.batchWindow = batchWindow;
+    this.timers = new DistantTimers(thread, this::run);
     this.helpers = helpers;
     this.programLoaders = programLoaders;
     this.onFailure = onFailure;
@@ -164,8 +166,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
 
   @Override
   public Timer after(long millis, Runnable task) {
-    var scheduled = thread.schedule(() -> run(task), millis, MILLISECONDS);
-    return () -> scheduled.cancel(false);
+    return timers.after(MILLISECONDS.toNanos(millis), task);
   }
 
   /** See {@link AlignedTimer}. */

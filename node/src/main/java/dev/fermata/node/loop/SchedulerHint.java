@@ -53,11 +53,9 @@ public final class SchedulerHint {
     }
   }
 
-  @SuppressWarnings("restricted") // A node runs with native access, for RocksDB and Netty.
   private static MethodHandle syscall() {
-    var linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow("syscall"),
+    return Libc.function(
+        "syscall",
         FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
         Linker.Option.firstVariadicArg(1));
   }

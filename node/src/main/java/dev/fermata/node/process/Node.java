@@ -23,12 +23,15 @@ import dev.fermata.node.gateway.RequestMemory;
 import dev.fermata.node.log.Logging;
 import dev.fermata.node.loop.BatchWindow;
 import dev.fermata.node.loop.Halt;
+import dev.fermata.node.loop.HugePages;
 import dev.fermata.node.loop.LaneLoop;
+import dev.fermata.node.loop.LanePinning;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.objects.StoreClients;
 import dev.fermata.node.sandbox.Containment;
 import dev.fermata.node.sandbox.Watchdog;
 import dev.fermata.node.security.AuditLogs;
+import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.node.security.SecurityWatcher;
 import dev.fermata.node.storage.Storage;
 import dev.fermata.node.tracing.Tracing;
@@ -51,6 +54,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -163,7 +167,21 @@ final class Node {
     StealMeter.start(nodeState.routing().measurements()::onSteal);
     storage.scrub(options.scrubBytesPerSecond(), BETWEEN_SCRUBS);
     storage.compactAfter(Shard::lastSweep);
+    tuneWhileBusy(batchWindow::isOpen);
     LOG.info("{} is at {}, with {} lanes", options.id, options.url(), lanes.size());
+  }
+
+  private void tuneWhileBusy(BooleanSupplier isBusy) {
+    HugePages.collapseWhile(isBusy);
+    if (options.cores() > lanes.size()) {
+      LanePinning.start(
+          threads.loops(),
+          isBusy,
+          () -> {
+            PrivateFolders.createOrVerify(PrivateFolders.inSharedMemory());
+            return PrivateFolders.inSharedMemory();
+          });
+    }
   }
 
   private static void watchFiles(Runnable poll) {

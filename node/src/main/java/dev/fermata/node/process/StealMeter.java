@@ -1,10 +1,10 @@
 package dev.fermata.node.process;
 
+import dev.fermata.node.loop.CpuTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 
@@ -16,12 +16,6 @@ import java.util.function.IntConsumer;
 final class StealMeter {
   private static final Path STAT = Path.of("/proc/stat");
   private static final Duration PERIOD = Duration.ofMillis(500);
-
-  /** The columns that add up to all time. Steal is the last of them. */
-  private static final int COLUMNS = 8;
-
-  private static final int IDLE = 3;
-  private static final int IO_WAIT = 4;
 
   /**
    * A busier machine reports nothing. It still does most of its work, and two peers that are as
@@ -64,14 +58,13 @@ final class StealMeter {
    * Takes the file's first line, and returns the moving average in thousandths, or {@link #NONE}.
    */
   int add(String line) {
-    long[] times =
-        Arrays.stream(line.split(" +")).skip(1).limit(COLUMNS).mapToLong(Long::parseLong).toArray();
-    if (times.length < COLUMNS) {
+    var times = CpuTimes.parse(line);
+    if (times.total() == 0) {
       return 0;
     }
-    long newTotal = Arrays.stream(times).sum();
-    long newStolen = times[COLUMNS - 1];
-    long newBusy = newTotal - newStolen - times[IDLE] - times[IO_WAIT];
+    long newTotal = times.total();
+    long newStolen = times.stolen();
+    long newBusy = newTotal - newStolen - times.idle();
     if (total > 0 && newTotal > total) {
       double period = newTotal - total;
       stolenShare += WEIGHT * (Math.clamp((newStolen - stolen) / period, 0, 1) - stolenShare);

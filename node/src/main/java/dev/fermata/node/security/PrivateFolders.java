@@ -54,6 +54,11 @@ public final class PrivateFolders {
     return folder;
   }
 
+  /** The folder that this user's nodes share until the machine reboots. It may not exist yet. */
+  public static Path inSharedMemory() {
+    return Path.of("/dev/shm", "fermata-" + System.getProperty("user.name"));
+  }
+
   /**
    * Creates a folder in a place that all users share, where another user may have been first.
    *

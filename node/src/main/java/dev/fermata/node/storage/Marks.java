@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * reboot. A missing mark is safe: the replica must then prove to be current in a slower way.
  */
 final class Marks {
-  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int MAX_GROUPS = 4096;
   private static final int SLOT_BYTES = 2 * Long.BYTES;
@@ -45,7 +44,7 @@ final class Marks {
   }
 
   static Marks open(Path dataFolder) {
-    return open(SHARED_MEMORY.resolve("fermata-" + System.getProperty("user.name")), dataFolder);
+    return open(PrivateFolders.inSharedMemory(), dataFolder);
   }
 
   /** Goes without marks unless {@code folder} is private, since they prove a disk current. */

@@ -30,6 +30,19 @@ class BatchWindowTest {
   }
 
   @Test
+  void aSyncsWindowGoesOnGrowingUpToALimit() {
+    after(50, 0.55);
+    long half = batchWindow.syncNanos();
+    after(50, 0.8);
+    long most = batchWindow.syncNanos();
+    assertThat(half).isGreaterThan(batchWindow.turnNanos()).isLessThan(most);
+    after(200, 1.01);
+    assertThat(batchWindow.syncNanos()).isEqualTo(most);
+    after(10, 0);
+    assertThat(batchWindow.syncNanos()).isZero();
+  }
+
+  @Test
   void spareCoresShortenTheWindowButNotTheWriteDelay() {
     var roomy = new BatchWindow(4);
     for (int look = 0; look < 50; look++) {
