@@ -87,7 +87,7 @@ public final class LanePinning {
     if (Libc.isLinux()) {
       Thread.ofPlatform()
           .daemon()
-          .name("lane-pinning")
+          .name("pinning")
           .start(() -> run(lanes, isBusy, sharedFolder));
     }
   }
