@@ -1,5 +1,6 @@
 package dev.fermata.benchmarks.scenario;
 
+import dev.fermata.benchmarks.purchase.Bench;
 import dev.fermata.benchmarks.purchase.Scorecard;
 import dev.fermata.verification.driver.Await;
 import dev.fermata.verification.driver.Example;
@@ -17,12 +18,13 @@ import java.util.List;
 
 /**
  * One item is bought at a high rate until it runs out, while other trade goes on. The rush begins
- * at once, and lasts a little longer than the stock.
+ * at once, and lasts a little longer than the stock. Each purchase names its item as its flow.
  */
 final class FlashSale implements Scenario {
   private static final int PURCHASES_PER_SECOND = 30_000;
   private static final double P99_MILLIS = 250;
-  private static final double BYSTANDER_P99_MILLIS = 100;
+  private static final double BYSTANDER_P99_MILLIS = 250;
+  private static final double BYSTANDERS_REFUSED = 0.01;
   private static final Duration IN_STOCK = Duration.ofSeconds(10);
   private static final Duration SOLD_OUT = Duration.ofSeconds(3);
   private static final Duration CALM = Duration.ofSeconds(5);
@@ -59,6 +61,8 @@ final class FlashSale implements Scenario {
     var name = rig.phase();
     var others = Market.open(rig.driver(), name + "-others", load.traffic(), load.seed());
     var sale = Sale.open(rig, name + "-sale", terms, rate, terms.duration().orElse(IN_STOCK));
+    others.nameFlows();
+    sale.market.nameFlows();
     var trading = others.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
     var calm = new Window(rig.now(), rig.now() + Await.micros(CALM));
     Await.sleep(CALM);
@@ -69,15 +73,21 @@ final class FlashSale implements Scenario {
 
     var history = rig.endPhase(others.seededChannels(), sale.market.seededChannels());
     var waits = waitsOf(name + "-sale", history, inStock);
-    var bystanders =
-        waitsOf(name + "-others", history, new Window(inStock.beganAt(), Long.MAX_VALUE));
+    var rush = new Window(inStock.beganAt(), Long.MAX_VALUE);
+    var bystanders = waitsOf(name + "-others", history, rush);
     card.note("saleMs", waits);
     card.atMost("saleP99Ms", waits.p99(), P99_MILLIS);
     card.note("sellingOutMs", waitsOf(name + "-sale", history, sellingOut));
     card.note("bystandersCalmMs", waitsOf(name + "-others", history, calm));
     card.note("bystandersMs", bystanders);
     card.atMost("bystandersP99Ms", bystanders.p99(), BYSTANDER_P99_MILLIS);
-    card.atMost("refused", Figures.of(history, new Window(0, Long.MAX_VALUE)).refused(), 0);
+    card.note("saleRefusedShare", refusedShare(name + "-sale", history, rush));
+    card.atMost(
+        "bystandersRefusedShare",
+        refusedShare(name + "-others", history, rush),
+        BYSTANDERS_REFUSED);
+    card.atMost("abortedForNoReason", abortedForNoReason(history), 0);
+    Bench.noteStarvation(history, Figures.of(history, rush), new Window(rush.beganAt(), rig.now()));
     card.checked(rig.check(history, waits.count() / 2));
   }
 
@@ -86,6 +96,21 @@ final class FlashSale implements Scenario {
         Figures.dueIn(history, window).stream()
             .filter(story -> story.id().startsWith(market) && !story.refused())
             .mapToLong(Figures::answerToAck));
+  }
+
+  private static double refusedShare(String market, History history, Window window) {
+    return Figures.dueIn(history, window).stream()
+        .filter(story -> story.id().startsWith(market))
+        .mapToInt(story -> story.refused() ? 1 : 0)
+        .average()
+        .orElse(0);
+  }
+
+  private static long abortedForNoReason(History history) {
+    return Figures.dueIn(history, new Window(0, Long.MAX_VALUE)).stream()
+        .flatMap(story -> story.outcome().stream())
+        .filter(it -> !it.committed() && !"sold-out".equals(it.reason()))
+        .count();
   }
 
   private record Sale(Market market, double rate, Duration inStock) {

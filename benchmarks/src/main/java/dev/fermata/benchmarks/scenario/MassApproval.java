@@ -34,8 +34,11 @@ final class MassApproval implements Scenario {
   private static final int MAX_EXAMPLES = 5;
   private static final List<Purchase.Supplier> SUPPLIERS = Purchase.suppliers(BRANCHES - 2, 0);
   private static final Duration AFTER_RESTART = Duration.ofSeconds(30);
-  private static final double ANSWERED_SECONDS = 45;
+  private static final double ANSWERED_SECONDS = 25;
   private static final double ACK_MILLIS = 3_000;
+  private static final double BYSTANDER_P99_MILLIS = 250;
+  private static final double BYSTANDERS_REFUSED = 0.01;
+  private static final int CONNECTIONS = 1_000;
 
   /** That of the ordinary purchases, which a backlog would make them miss. */
   private static final Duration QUOTE_TIMEOUT = Duration.ofSeconds(5);
@@ -50,7 +53,9 @@ final class MassApproval implements Scenario {
     /** All quotes are one wave, so those of a purchase come close together. */
     BY_SERVICE,
     /** Each supplier's quotes are a wave, so each answer comes alone. */
-    BY_SUPPLIER
+    BY_SUPPLIER,
+    /** As the first, but all answers are posted over one pool of HTTP/1.1 connections. */
+    OVER_HTTP1
   }
 
   @Override
@@ -76,6 +81,10 @@ final class MassApproval implements Scenario {
     rig.processes().killAndRestartAll();
     Await.join(rig.driver().run(market.nextId(), Purchase.TYPE, market.nextPurchase()));
     crowd.watched();
+    if (variant == Variant.OVER_HTTP1) {
+      rig.stubs().useHttp1(terms.scaled(CONNECTIONS));
+      rig.stubs().limitReleased(terms.scaled(CONNECTIONS));
+    }
     var trading =
         market.trade(
             load.rate(),
@@ -131,7 +140,7 @@ final class MassApproval implements Scenario {
   private static List<Predicate<ReceivedCall>> waves(Variant variant) {
     var waves = new ArrayList<Predicate<ReceivedCall>>();
     switch (variant) {
-      case BY_SERVICE -> waves.add(call -> call.service() == Service.SUPPLIER);
+      case BY_SERVICE, OVER_HTTP1 -> waves.add(call -> call.service() == Service.SUPPLIER);
       case BY_SUPPLIER ->
           SUPPLIERS.forEach(it -> waves.add(call -> call.subject().equals(it.name())));
     }
@@ -167,7 +176,11 @@ final class MassApproval implements Scenario {
   private static void judgeBystanders(History history, Window rush, Scorecard card) {
     var figures = Figures.of(history, rush);
     card.note("bystandersMs", figures.answerToAck());
-    card.note("bystandersRefused", figures.refused());
+    card.atMost("bystandersP99Ms", figures.answerToAck().p99(), BYSTANDER_P99_MILLIS);
+    card.atMost(
+        "bystandersRefusedShare",
+        (double) figures.refused() / Math.max(1, figures.offered()),
+        BYSTANDERS_REFUSED);
     var accepted =
         Figures.dueIn(history, new Window(0, Long.MAX_VALUE)).stream().filter(it -> !it.refused());
     var late = accepted.filter(it -> !hasEveryQuote(it)).toList();
@@ -209,7 +222,7 @@ final class MassApproval implements Scenario {
                     .orElse(Latency.NEVER_MICROS)));
   }
 
-  private static boolean hasEveryQuote(WorkflowHistory purchase) {
+  static boolean hasEveryQuote(WorkflowHistory purchase) {
     int asked = Json.parse(purchase.submission().orElseThrow().input()).path("suppliers").size();
     return purchase
         .outcome()

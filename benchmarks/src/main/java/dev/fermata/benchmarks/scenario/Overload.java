@@ -12,20 +12,18 @@ import dev.fermata.verification.driver.Market;
 import dev.fermata.verification.driver.Purchase;
 import dev.fermata.verification.driver.Rig;
 import dev.fermata.verification.driver.SlowDisk;
-import dev.fermata.verification.history.Event.Fault;
 import dev.fermata.verification.history.Event.Window;
 import dev.fermata.verification.history.History;
-import dev.fermata.verification.history.WorkflowHistory;
 import dev.fermata.verification.plot.Figures;
-import dev.fermata.verification.plot.Latency;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 
-/** Normal trade, then more than the cluster can take, then normal trade again. */
+/**
+ * Normal trade, then the same with a supplier or a disk that holds it up, then normal trade again.
+ */
 final class Overload implements Scenario {
   private static final double NORMAL_SHARE = 0.5;
-  private static final double FLOOD = 3;
   private static final int RETRIES = 3;
   private static final Duration NORMAL = Duration.ofSeconds(20);
   private static final Duration QUOTE_TIMEOUT = Duration.ofSeconds(5);
@@ -40,10 +38,9 @@ final class Overload implements Scenario {
   private static final double MEMORY_GROWTH = 1.25;
 
   private enum Variant {
-    FLOOD,
-    /** At the normal rate, but one supplier of each purchase never answers. */
+    /** One supplier of each purchase never answers. */
     SILENT_SUPPLIER,
-    /** At the normal rate, but one node's disk takes long over each sync. */
+    /** One node's disk takes long over each sync. */
     SLOW_DISK
   }
 
@@ -76,7 +73,6 @@ final class Overload implements Scenario {
     best.traffic().tune(rig.stubs());
     var market = Market.open(rig.driver(), rig.phase(), best.traffic(), best.seed());
     double normalRate = best.rate() * NORMAL_SHARE;
-    boolean flood = variant == Variant.FLOOD;
     boolean silent = variant == Variant.SILENT_SUPPLIER;
     // Also in the normal phases, whose last purchases may meet the silent supplier.
     UnaryOperator<Purchase> vary = silent ? some -> some.quoting(0, QUOTE_TIMEOUT) : same -> same;
@@ -86,7 +82,7 @@ final class Overload implements Scenario {
     var during = next(rig, best.duration());
     var suppliers = Behaviour.PROMPT.after(best.traffic().stubMillis());
     rig.stubs().behave(Service.SUPPLIER, suppliers.silentAs(silent ? "s1" : null));
-    var trading = market.trade(flood ? best.rate() * FLOOD : normalRate, during, RETRIES, vary);
+    var trading = market.trade(normalRate, during, RETRIES, vary);
     var secondHalf = secondHalf(during);
     long halfwayBytes;
     try (var disk = variant == Variant.SLOW_DISK ? slowDisk(rig) : null) {
@@ -106,31 +102,12 @@ final class Overload implements Scenario {
     var history = rig.endPhase(market.seededChannels());
     var troubled = Figures.of(history, secondHalf);
     card.note(troubled);
-    card.note("sentAnswerToAckMs", sentAnswerToAck(history, secondHalf));
-    if (flood) {
-      card.atLeast("refusedEarly", troubled.refused(), 1);
-      history.add(new Fault(Fault.Kind.FREEZE, "overload", during.beganAt(), during.endedAt()));
-    }
-    double expected = flood ? best.rate() : normalRate;
-    card.atLeast("throughputShare", troubled.commitsPerSecond() / expected, THROUGHPUT_SHARE);
+    card.atLeast("throughputShare", troubled.commitsPerSecond() / normalRate, THROUGHPUT_SHARE);
     card.note("residentMiB", finalBytes >> 20);
     card.atMost("memoryGrowth", (double) finalBytes / halfwayBytes, MEMORY_GROWTH);
     double normalP99 = Figures.of(history, secondHalf(before)).answerToAck().p99();
     card.atMost("recoverySeconds", recoverySeconds(history, after, normalP99), RECOVERY_SECONDS);
     card.checked(rig.check(history, (long) (normalRate * before.seconds())));
-  }
-
-  /** From when the approval was really sent. That of a purchase that had to retry is overdue. */
-  private static Latency sentAnswerToAck(History history, Window window) {
-    return Latency.of(
-        Figures.dueIn(history, window).stream()
-            .filter(story -> !story.replies().isEmpty())
-            .mapToLong(Overload::sentAnswerToAck));
-  }
-
-  private static long sentAnswerToAck(WorkflowHistory story) {
-    long sentAt = story.replies().getFirst().sentAt();
-    return story.outcome().map(outcome -> outcome.seenAt() - sentAt).orElse(Latency.NEVER_MICROS);
   }
 
   /** That of the control group's leader, which every commit needs. */

@@ -40,6 +40,7 @@ public final class Scenarios implements Iterable<String> {
               entry("regions", new Regions()),
               entry("archive", new ArchiveAcks()),
               entry("outside-faults", new OutsideFaults()),
+              entry("flood", new Flood()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),
               entry("stall-requests", new RequestStall()),

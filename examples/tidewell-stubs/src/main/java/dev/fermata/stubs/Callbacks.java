@@ -56,6 +56,10 @@ final class Callbacks implements AutoCloseable {
     cluster.useHttp1(connections);
   }
 
+  void limitReleased(int inFlight) {
+    backlog.limitTo(inFlight);
+  }
+
   int owed() {
     return owed.get();
   }
@@ -111,13 +115,18 @@ final class Callbacks implements AutoCloseable {
     private final Queue<Answer> ready = new ArrayDeque<>();
     private final Runnable posted;
     private int inFlight;
+    private int maxInFlight = MAX_IN_FLIGHT;
 
     Line(Runnable posted) {
       this.posted = posted;
     }
 
+    synchronized void limitTo(int answers) {
+      maxInFlight = answers;
+    }
+
     synchronized void post(Answer answer) {
-      if (inFlight < MAX_IN_FLIGHT) {
+      if (inFlight < maxInFlight) {
         inFlight++;
         send(answer);
       } else {

@@ -138,6 +138,11 @@ public final class Stubs implements AutoCloseable {
     callbacks.useHttp1(connections);
   }
 
+  /** Keeps at most so many released answers in flight. Answers that fall due pass the others. */
+  public void limitReleased(int inFlight) {
+    callbacks.limitReleased(inFlight);
+  }
+
   public void behave(Service service, Behaviour behaviour) {
     Objects.requireNonNull(stubServices.get(path(service))).behave(behaviour);
   }

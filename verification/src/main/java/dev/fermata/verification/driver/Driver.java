@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that records all it sends and sees. Its methods are for any thread and don't block; an
@@ -36,8 +37,6 @@ import java.util.function.Function;
 public final class Driver implements AutoCloseable {
   /** The bound on open requests: whoever makes load must wait while the driver is full. */
   private static final int MAX_OPEN = 500_000;
-
-  private static final long RETRY_AFTER_SECONDS = 1;
 
   private final Vertx vertx;
   private final AnyNode nodes;
@@ -101,7 +100,13 @@ public final class Driver implements AutoCloseable {
 
   /** Sees a workflow to its outcome, unless it is refused more than {@code retries} times. */
   public CompletableFuture<Optional<Status>> offer(Submission submission, int retries) {
-    return track(offer(submission.workflow(), announce(submission), retries));
+    return offer(submission, null, retries);
+  }
+
+  /** The same, in the flow of this name. */
+  public CompletableFuture<Optional<Status>> offer(
+      Submission submission, @Nullable String flow, int retries) {
+    return track(offer(submission.workflow(), announce(submission).inFlow(flow), retries));
   }
 
   /** Cancels a workflow that was accepted, and records whichever outcome it has then. */
@@ -224,7 +229,7 @@ public final class Driver implements AutoCloseable {
       record(new Refusal(id, clock.now()));
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    var later = vertx.timer(RETRY_AFTER_SECONDS, TimeUnit.SECONDS).toCompletionStage();
+    var later = vertx.timer(response.retryAfterSeconds(), TimeUnit.SECONDS).toCompletionStage();
     return later.thenCompose(_ -> offer(id, sent, retries - 1)).toCompletableFuture();
   }
 

@@ -42,6 +42,7 @@ public final class Market {
   private volatile BiConsumer<Purchase, Status> onCommit = (_, _) -> {};
   private volatile @Nullable LongConsumer onRefusedRead;
   private boolean timesIds;
+  private volatile boolean namesFlows;
   private long orders;
 
   private Market(Driver driver, String name, Traffic traffic, long seed) {
@@ -93,6 +94,11 @@ public final class Market {
   /** Gives traded purchases ids that the cluster can forget. Only one market may do that. */
   public void useTimedIds() {
     timesIds = true;
+  }
+
+  /** From now on each traded purchase names its first item as its flow. */
+  public void nameFlows() {
+    namesFlows = true;
   }
 
   public String nextId() {
@@ -154,9 +160,10 @@ public final class Market {
       var id = timesIds ? Due.timed(orders++, dueAt) : Due.stamp(nextId(), dueAt);
       var purchase = vary.apply(nextPurchase());
       var input = Json.write(purchase);
+      var flow = namesFlows ? purchase.lines().getFirst().item() : null;
       var _ =
           driver
-              .offer(new Submission(id, Purchase.TYPE, input, at), retries)
+              .offer(new Submission(id, Purchase.TYPE, input, at), flow, retries)
               .thenAccept(
                   ended ->
                       ended

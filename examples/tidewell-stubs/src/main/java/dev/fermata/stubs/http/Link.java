@@ -5,6 +5,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
@@ -105,6 +106,9 @@ final class Link {
     if (authorization != null) {
       options.putHeader(HttpHeaders.AUTHORIZATION, authorization);
     }
+    if (said.flow() != null) {
+      options.putHeader("fermata-flow", said.flow());
+    }
     open(options)
         .compose(stream -> exchange(stream, said.body()))
         .onComplete(
@@ -148,7 +152,15 @@ final class Link {
             ? stream.send()
             : stream.putHeader(HttpHeaders.CONTENT_TYPE, "application/json").send(body);
     return sent.compose(
-        head -> head.body().map(bytes -> new Response(head.statusCode(), bytes.toString())));
+        head -> {
+          long retryAfter = head.statusCode() == 429 ? retryAfterSeconds(head) : 0;
+          return head.body().map(it -> new Response(head.statusCode(), it.toString(), retryAfter));
+        });
+  }
+
+  private static long retryAfterSeconds(HttpClientResponse head) {
+    var seconds = head.getHeader("retry-after");
+    return seconds == null ? 1 : Long.parseLong(seconds);
   }
 
   private Future<HttpClientConnection> connection() {

@@ -7,14 +7,20 @@ import org.jspecify.annotations.Nullable;
  * A request that is safe to send again, as all of Fermata's are.
  *
  * @param workflow the one that it is about, if that is known
+ * @param flow for a start, the line in which it waits if the cluster is overloaded
  */
-public record Request(HttpMethod method, String path, String body, @Nullable String workflow) {
+public record Request(
+    HttpMethod method, String path, String body, @Nullable String workflow, @Nullable String flow) {
   public Request(HttpMethod method, String path, String body) {
-    this(method, path, body, null);
+    this(method, path, body, null, null);
   }
 
   public Request about(String id) {
-    return new Request(method, path, body, id);
+    return new Request(method, path, body, id, flow);
+  }
+
+  public Request inFlow(@Nullable String name) {
+    return new Request(method, path, body, workflow, name);
   }
 
   public static Request get(String path) {
