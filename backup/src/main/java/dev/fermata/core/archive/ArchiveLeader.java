@@ -19,7 +19,6 @@ import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.SealCut;
 import dev.fermata.core.service.DeedRules;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +156,7 @@ public final class ArchiveLeader {
     }
     if (!host.mark().hasRule()) {
       advancedAtMillis = loop.millis();
-    } else if (isStalled()) {
+    } else if (cutDelayMillis() > loop.timings().admission().lateCutMillis) {
       var _ = afterAStall.next();
     }
     gate.tick();
@@ -170,24 +169,13 @@ public final class ArchiveLeader {
     }
   }
 
-  /**
-   * Why a standby's shard takes no starts now, if it does not. While there is no cut they could not
-   * be acknowledged, and their clients' repeats would fill the log that the next cut must get
-   * through.
-   */
-  public Optional<String> refusalOfStarts() {
-    return isStalled()
-        ? Optional.of(
-            "The standby's archive is not advancing, and 'fermata archive' says why. Send the same request again later.")
-        : Optional.empty();
-  }
-
-  private boolean isStalled() {
+  /** By how much a standby's next cut is overdue, or 0. No call leaves before it is made. */
+  public long cutDelayMillis() {
     var settings = router.view().getArchive();
-    long patienceMillis = settings.getCutMillis() + loop.timings().request().timeoutMillis;
-    return host.mark().hasRule()
-        && Cutter.isWanted(settings)
-        && loop.millis() - advancedAtMillis > patienceMillis;
+    long lateMillis = loop.millis() - advancedAtMillis - settings.getCutMillis();
+    return host.mark().hasRule() && Cutter.isWanted(settings)
+        ? Math.max(lateMillis, gate.waitedMillis())
+        : 0;
   }
 
   /** Whether the shard's mark has a rule, which nothing that has been proposed will end. */

@@ -63,6 +63,11 @@ public final class DeedGate {
     return grant.hasDeedRule() && DeedRules.needsCut(intent, grant.getDeedRule());
   }
 
+  /** For how long calls have waited without any cut being made. */
+  long waitedMillis() {
+    return flushes.waitedMillis();
+  }
+
   void close() {
     flushes.close();
   }

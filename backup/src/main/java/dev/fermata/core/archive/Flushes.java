@@ -38,6 +38,7 @@ final class Flushes {
   private long issuedTicket;
   private long doneTicket;
   private long sentAtMillis = Long.MIN_VALUE / 2;
+  private long progressAtMillis;
   private Loop.@Nullable Timer timer;
 
   /** What the lane had heard when it sent the last flush that found no standby. */
@@ -65,6 +66,11 @@ final class Flushes {
 
   boolean isDone(long ticket) {
     return ticket <= doneTicket;
+  }
+
+  /** For how long flushes have been open without any being answered. */
+  long waitedMillis() {
+    return open.isEmpty() ? 0 : loop.millis() - progressAtMillis;
   }
 
   /** Whether all that this lane has heard of a standby is known to be out of date. */
@@ -96,6 +102,9 @@ final class Flushes {
   private void send() {
     timer = null;
     sentAtMillis = loop.millis();
+    if (open.isEmpty()) {
+      progressAtMillis = sentAtMillis;
+    }
     long ticket = nextTicket++;
     var heard = new Heard(router.heldResponses(), router.view().getArchive().getSince());
     open.put(
@@ -109,6 +118,7 @@ final class Flushes {
 
   private void onAnswer(long ticket, Heard heard, ArchiveResponse answer) {
     doneTicket = ticket;
+    progressAtMillis = loop.millis();
     var done = open.headMap(ticket, true);
     done.values().forEach(PendingRequest::cancel);
     done.clear();

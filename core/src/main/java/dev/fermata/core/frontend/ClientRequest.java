@@ -59,9 +59,9 @@ final class ClientRequest<T> {
   }
 
   /** Counts its body against its home's bound, until it completes. */
-  void hold(Door.Window window, Priority priority, int bytes) {
-    window.hold(priority, bytes);
-    release = () -> window.hold(priority, -bytes);
+  void hold(Door.Way way, Priority priority, int bytes) {
+    way.hold(priority, bytes);
+    release = () -> way.hold(priority, -bytes);
   }
 
   /** Ends that sooner, for a request that only waits from here on. */
@@ -83,7 +83,8 @@ final class ClientRequest<T> {
             place = null;
             window.answered(
                 response.getHasEnoughStarts()
-                    || response.getRefusal() == HomeResponse.Refusal.OVERLOADED);
+                    || response.getRefusal() == HomeResponse.Refusal.OVERLOADED,
+                response.getBacklog());
             answered.accept(response);
           });
     }

@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +57,27 @@ public final class ClientService {
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
   /**
+   * What the {@link Door} needs to know of a start or a transaction.
+   *
+   * @param flow the client's name for the line in which it waits, or empty
+   * @param bytes what it is charged while it waits
+   * @param retryAfter is told the seconds for which to stay away, just before a refusal
+   */
+  public record Arrival(String id, String type, String flow, int bytes, IntConsumer retryAfter) {
+    static Arrival of(String id, String type, ByteString input) {
+      return new Arrival(id, type, "", Door.bytesOf(input.size()), _ -> {});
+    }
+  }
+
+  /**
    * A start or a transaction that has passed the {@link Door}, and whose body may now be parsed.
    * Call one of its methods at once, or none if the body is malformed.
    */
   public final class Admitted implements Door.Visitor {
     private final String id;
+    private final Door.Way way;
     private final Door.Window window;
+    private final IntConsumer retryAfter;
     private final Consumer<Outcome<Status>> then;
     private final long arrivedAtMillis = loop.millis();
     private Consumer<Admitted> next;
@@ -71,9 +87,14 @@ public final class ClientService {
     /** If it had to wait at the door, the request for the view that was made meanwhile. */
     private long viewRequest;
 
-    private Admitted(String id, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
-      this.id = id;
-      this.window = door.to(Namespace.of(id), router.homeOf(id));
+    private Admitted(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
+      this.id = arrival.id;
+      this.way = door.to(Namespace.of(id), router.homeOf(id));
+      // Clients can name any type, so those that are not deployed share a window.
+      boolean isKnown =
+          arrival.type.equals(Program.TRANSACTION) || router.view().containsTypes(arrival.type);
+      this.window = way.of(isKnown ? arrival.type : "");
+      this.retryAfter = arrival.retryAfter;
       this.then = then.andThen(_ -> leavePlace());
       this.next = next;
     }
@@ -100,8 +121,11 @@ public final class ClientService {
     }
 
     @Override
-    public void refuse() {
-      then.accept(new Outcome.Refused<>(Why.OVERLOADED, ClientRequest.OVERLOADED));
+    public void refuse(String reason, int retryAfterSeconds) {
+      retryAfter.accept(retryAfterSeconds);
+      then.accept(
+          new Outcome.Refused<>(
+              Why.OVERLOADED, reason.isEmpty() ? ClientRequest.OVERLOADED : reason));
     }
 
     /** Starts a workflow, and answers once it is durable. */
@@ -154,7 +178,7 @@ public final class ClientService {
       long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
       var request = new ClientRequest<>(id, leftMillis, router, loop, then);
 
-      request.hold(window, Priority.START, start.getInput().size());
+      request.hold(way, Priority.START, start.getInput().size());
       return request;
     }
 
@@ -241,22 +265,12 @@ public final class ClientService {
                         "This node has no room for so large a request. Send it again shortly.")));
   }
 
-  /**
-   * Calls {@code next} once the home of this id has room for a start, or answers with a refusal.
-   *
-   * @param bytes what it is charged while it waits
-   * @param isWorkflow false for a transaction
-   */
-  public void admit(
-      String id,
-      int bytes,
-      boolean isWorkflow,
-      Consumer<Outcome<Status>> then,
-      Consumer<Admitted> next) {
-    if (mayAskAbout(id, then)) {
-      var start = new Admitted(id, then, next);
-      start.window.enter(bytes, start);
-      if (isWorkflow && !start.isLetIn) {
+  /** Calls {@code next} once its home has room for a start, or answers with a refusal. */
+  public void admit(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
+    if (mayAskAbout(arrival.id, then)) {
+      var start = new Admitted(arrival, then, next);
+      start.window.enter(arrival.flow, arrival.bytes, start);
+      if (!start.isLetIn && !arrival.type.equals(Program.TRANSACTION)) {
         // Otherwise it would spend up to two more round trips in its place in the window.
         start.viewRequest = withAllDeploys.begin();
       }
@@ -266,8 +280,7 @@ public final class ClientService {
   /** Starts a workflow, and answers once it is durable. */
   public void start(
       String id, String type, ByteString input, String trace, Consumer<Outcome<Status>> then) {
-    admit(
-        id, Door.bytesOf(input.size()), true, then, admitted -> admitted.start(type, input, trace));
+    admit(Arrival.of(id, type, input), then, admitted -> admitted.start(type, input, trace));
   }
 
   /** Starts a trigger's workflow. It takes a tuple, if one is named, before its program runs. */
@@ -282,9 +295,7 @@ public final class ClientService {
     var start = startOf(id, type, input).setRun(run);
     start.getStarterBuilder().setTrigger(trigger);
     admit(
-        id,
-        Door.bytesOf(input.size()),
-        true,
+        Arrival.of(id, type, input),
         then,
         admitted -> admitted.start(take == null ? start : start.setTake(take)));
   }
@@ -319,9 +330,7 @@ public final class ClientService {
   /** Runs a transaction, and answers once it has ended. */
   public void transact(String id, ByteString body, Consumer<Outcome<Status>> then) {
     admit(
-        id,
-        Door.bytesOf(body.size()),
-        false,
+        Arrival.of(id, Program.TRANSACTION, body),
         then,
         admitted ->
             admitted.transact(
@@ -434,9 +443,9 @@ public final class ClientService {
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */
   boolean holdAsAnswer(ClientRequest<?> request, String id, int bytes) {
-    var window = door.to(Namespace.of(id), router.homeOf(id));
-    if (window.hasBytesFor(Priority.ANSWER)) {
-      request.hold(window, Priority.ANSWER, bytes);
+    var way = door.to(Namespace.of(id), router.homeOf(id));
+    if (way.hasBytesFor(Priority.ANSWER)) {
+      request.hold(way, Priority.ANSWER, bytes);
       return true;
     }
     scheduler.countRefusal(Priority.ANSWER, Cause.PENDING_BYTES);

@@ -4,7 +4,10 @@ import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
+import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.home.leader.HomeLeader;
+import dev.fermata.core.home.scheduling.StartGate;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeRequest;
@@ -16,10 +19,7 @@ import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Namespace;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 
 /**
  * Assigns each request to a shard's leader a class and a flow in the lane's scheduler. Settles,
@@ -39,21 +39,14 @@ final class ShardAdmission implements Server {
 
   private final LaneScheduler scheduler;
   private final Log<?, ?> log;
-  private final ToIntFunction<HomeRequest> flowOfAnswers;
-  private final Function<Start, Optional<String>> backlogRefusal;
+  private final HomeLeader homeLeader;
   private final Server leader;
   private boolean closed;
 
-  ShardAdmission(
-      LaneScheduler scheduler,
-      Log<?, ?> log,
-      ToIntFunction<HomeRequest> flowOfAnswers,
-      Function<Start, Optional<String>> backlogRefusal,
-      Server leader) {
-    this.backlogRefusal = backlogRefusal;
+  ShardAdmission(LaneScheduler scheduler, Log<?, ?> log, HomeLeader homeLeader, Server leader) {
     this.scheduler = scheduler;
     this.log = log;
-    this.flowOfAnswers = flowOfAnswers;
+    this.homeLeader = homeLeader;
     this.leader = leader;
   }
 
@@ -75,21 +68,15 @@ final class ShardAdmission implements Server {
   private void serve(HomeRequest home, Request request, Consumer<Response> reply) {
     switch (home.getKindCase()) {
       case INPUT, SEND -> {
-        int flow = flowOfAnswers.applyAsInt(home);
+        int flow = homeLeader.flowOf(home);
         var id = home.hasSend() ? home.getSend().getWorkflow() : home.getInput().getWorkflow();
-        var tenant = scheduler.tenant(Namespace.of(id), Party.CLIENTS);
+        var tenant =
+            homeLeader.isSleeper(id)
+                ? scheduler.sleepers(Namespace.of(id))
+                : scheduler.tenant(Namespace.of(id), Party.CLIENTS);
         queueRefusable(tenant, Priority.ANSWER, flow, request, reply);
       }
-      case START -> {
-        int flow = Flows.isLarge(home.getStart().getInput().size()) ? Flows.LARGE : Flows.CLIENTS;
-        var tenant = tenantOf(home.getStart());
-        queueRefusable(
-            tenant,
-            Priority.START,
-            flow,
-            request,
-            answer -> reply.accept(advising(tenant, answer)));
-      }
+      case START -> queueStart(home.getStart(), request, reply);
       case CHILD ->
           queue(
               scheduler.tenant(Namespace.of(home.getChild().getWorkflow()), Party.CHILDREN),
@@ -133,11 +120,35 @@ final class ShardAdmission implements Server {
         : scheduler.tenant(namespace, start.getParty());
   }
 
-  /** Tells a start's {@link Door} if it should send fewer. */
-  private static Response advising(LaneScheduler.Tenant tenant, Response answer) {
-    return tenant.hasEnoughStarts()
-        ? answer.toBuilder().setHome(answer.getHome().toBuilder().setHasEnoughStarts(true)).build()
-        : answer;
+  private void queueStart(Start start, Request request, Consumer<Response> reply) {
+    var tenant = tenantOf(start);
+    var gate = homeLeader.startGates().of(start);
+    Consumer<Response> advised = answer -> reply.accept(advising(tenant, gate, answer));
+    if (Flows.isLarge(start.getInput().size())) {
+      queueRefusable(tenant, Priority.START, Flows.LARGE, request, advised);
+    } else if (request.getTimeoutMillis() <= 0) {
+      queueRefusable(tenant, Priority.START, Flows.CLIENTS, request, advised);
+    } else {
+      tenant.submitStart(
+          gate,
+          request.getTimeoutMillis(),
+          request.getSerializedSize(),
+          permit -> serveIfThereIsRoom(Priority.START, request, permit, advised),
+          _ -> advised.accept(OVERLOADED));
+    }
+  }
+
+  /** Tells a start's {@link Door} if it should send fewer, and why. */
+  private static Response advising(LaneScheduler.Tenant tenant, StartGate gate, Response answer) {
+    boolean refused = answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
+    if (!refused && !tenant.hasEnoughStarts(gate)) {
+      return answer;
+    }
+    var advice = answer.getHome().toBuilder().setHasEnoughStarts(true);
+    if (advice.getBacklog().isEmpty()) {
+      gate.reason().ifPresent(advice::setBacklog);
+    }
+    return answer.toBuilder().setHome(advice).build();
   }
 
   private void queue(Priority priority, int flow, Request request, Consumer<Response> reply) {
@@ -169,31 +180,34 @@ final class ShardAdmission implements Server {
       int flow,
       Request request,
       Consumer<Response> reply) {
-    long timeoutMillis = request.getTimeoutMillis();
     tenant.submit(
         priority,
         flow,
-        timeoutMillis,
+        request.getTimeoutMillis(),
         request.getSerializedSize(),
-        permit -> {
-          // Answers may fill the log further than starts, so they are the last to be refused.
-          long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
-          if (closed) {
-            permit.release();
-          } else if (timeoutMillis > 0 && log.backlogBytes() > maxBytes) {
-            scheduler.countRefusal(priority, Cause.LOG_FULL);
-            permit.releasing(reply).accept(OVERLOADED);
-          } else if (timeoutMillis > 0 && priority == Priority.START) {
-            startIfThereIsRoom(request, permit.releasing(reply));
-          } else {
-            leader.serve(request, permit.releasing(reply));
-          }
-        },
+        permit -> serveIfThereIsRoom(priority, request, permit, reply),
         _ -> reply.accept(OVERLOADED));
   }
 
+  private void serveIfThereIsRoom(
+      Priority priority, Request request, Permit permit, Consumer<Response> reply) {
+    boolean refusable = request.getTimeoutMillis() > 0;
+    // Answers may fill the log further than starts, so they are the last to be refused.
+    long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
+    if (closed) {
+      permit.release();
+    } else if (refusable && log.backlogBytes() > maxBytes) {
+      scheduler.countRefusal(priority, Cause.LOG_FULL);
+      permit.releasing(reply).accept(OVERLOADED);
+    } else if (refusable && priority == Priority.START) {
+      startIfThereIsRoom(request, permit.releasing(reply));
+    } else {
+      leader.serve(request, permit.releasing(reply));
+    }
+  }
+
   private void startIfThereIsRoom(Request request, Consumer<Response> reply) {
-    var why = backlogRefusal.apply(request.getHome().getStart());
+    var why = homeLeader.startGates().refusalOf(request.getHome().getStart());
     if (why.isEmpty()) {
       leader.serve(request, reply);
       return;

@@ -18,10 +18,8 @@ import dev.fermata.core.schema.ProgramResponse;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
-import dev.fermata.core.schema.Start;
 import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.space.leader.SpaceLeader;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +67,8 @@ final class ShardLeader implements Server {
             shard.settings.monitor(),
             shard.positions,
             shard.triggerRuns,
-            shard.replyCheck);
+            shard.replyCheck,
+            this::cutDelayMillis);
     programs = new ProgramFence(shard, term, home);
     collector = shard.number == 0 ? new JarCollector(shard.router, shard.loop) : null;
     cuts =
@@ -79,9 +78,7 @@ final class ShardLeader implements Server {
     cleaner = new SplitCleaner(shard, term);
     strayTickets = new StrayTickets(shard);
     idExpiry = new IdExpiry(shard, term);
-    admission =
-        new ShardAdmission(
-            shard.scheduler, shard.log, home::flowOf, this::refusalOf, this::dispatch);
+    admission = new ShardAdmission(shard.scheduler, shard.log, home, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     front = new ReleaseFilter(shard.router, home.guarding(gate));
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);
@@ -139,9 +136,8 @@ final class ShardLeader implements Server {
     }
   }
 
-  private Optional<String> refusalOf(Start start) {
-    var stalled = archive == null ? Optional.<String>empty() : archive.refusalOfStarts();
-    return stalled.isPresent() ? stalled : home.refusalOf(start);
+  private long cutDelayMillis() {
+    return archive == null ? 0 : archive.cutDelayMillis();
   }
 
   private void servePrograms(ProgramRequest request, Consumer<ProgramResponse> reply) {

@@ -18,7 +18,56 @@ class DoorTest {
   private final Door door = new Door(loop, home);
   private final List<Long> acceptedAfter = new ArrayList<>();
   private final List<Long> refusedAfter = new ArrayList<>();
+  private final List<String> refusedFlows = new ArrayList<>();
+  private final List<String> reasons = new ArrayList<>();
+  private final List<Integer> retryAfters = new ArrayList<>();
   private Runnable onRefusal = () -> {};
+  private String nextFlow = "";
+  private boolean gateIsOpen = true;
+  private final Gate gate =
+      new Gate() {
+        @Override
+        public boolean isOpen() {
+          return gateIsOpen;
+        }
+
+        @Override
+        public void passed() {}
+      };
+
+  @Test
+  void onlyTheFattestFlowIsRefused() {
+    loop.setLagMillis(30);
+    for (int millis = 0; millis < 20_000; millis += 5) {
+      nextFlow = "item" + millis % 100;
+      start(0);
+      nextFlow = "sale";
+      trade(5, 3);
+    }
+    assertThat(refusedFlows).hasSizeGreaterThan(30_000).containsOnly("sale");
+  }
+
+  @Test
+  void startsWaitAtAClosedGateWithoutRaisingTheLimit() {
+    gateIsOpen = false;
+    trade(2_000, 1);
+    assertThat(acceptedAfter).isEmpty();
+    assertThat(home.limit()).isEqualTo(Budgets.DEFAULT.idleLimit());
+    gateIsOpen = true;
+    loop.runFor(2_000);
+    assertThat(acceptedAfter).hasSize(2_000);
+  }
+
+  @Test
+  void aRefusalSaysWhyTheHomeHoldsStartsAndToStayAwayForLongerTheMoreWait() {
+    loop.setLagMillis(30);
+    trade(10_000, 2);
+    assertThat(retryAfters.getLast()).isOne();
+    gateIsOpen = false;
+    trade(10_000, 2);
+    assertThat(retryAfters.getLast()).isEqualTo(10);
+    assertThat(reasons.getLast()).isEqualTo("held");
+  }
 
   @Test
   void aFloodKeepsAShortQueueAtTheHomeAndLeavesNoTrace() {
@@ -108,30 +157,39 @@ class DoorTest {
   private void start(Namespace namespace, int shard) {
     var tenant = home.tenant(namespace, Party.CLIENTS);
     long since = loop.millis();
-    var window = door.to(namespace, shard);
+    var flow = nextFlow;
+    var window = door.to(namespace, shard).of("purchase");
     Consumer<Permit> answer =
         permit -> {
           permit.release();
           acceptedAfter.add(loop.millis() - since);
-          window.answered(tenant.hasEnoughStarts());
+          window.answered(tenant.hasEnoughStarts(gate), "");
         };
     window.enter(
+        flow,
         Door.bytesOf(100),
         new Door.Visitor() {
           @Override
           public void letIn() {
             window.sent(false);
             if (shard == 0) {
-              tenant.submit(
-                  Priority.START,
-                  Flows.CLIENTS,
+              tenant.submitStart(
+                  gate,
+                  10_000,
                   0,
-                  permit -> loop.after(100, () -> answer.accept(permit)));
+                  permit -> loop.after(100, () -> answer.accept(permit)),
+                  _ -> {
+                    window.answered(true, "held");
+                    refuse("held", 1);
+                  });
             }
           }
 
           @Override
-          public void refuse() {
+          public void refuse(String reason, int retryAfterSeconds) {
+            refusedFlows.add(flow);
+            reasons.add(reason);
+            retryAfters.add(retryAfterSeconds);
             refusedAfter.add(loop.millis() - since);
             onRefusal.run();
           }

@@ -7,6 +7,7 @@ import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
+import io.netty.util.AsciiString;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the bodies of clients' requests. A small one is parsed at once. A large one waits for its
@@ -23,6 +25,8 @@ import java.util.function.Supplier;
  * many large bodies arrive, they block no lane and use at most one core.
  */
 final class BodyParser {
+  private static final AsciiString FLOW = AsciiString.cached("fermata-flow");
+  private static final int MAX_FLOW_CHARS = 256;
   private static final int MAX_WAITING = 64;
   private static final Executor THREAD =
       new ThreadPoolExecutor(
@@ -68,32 +72,67 @@ final class BodyParser {
             exchange.whenDone(_ -> {}));
   }
 
-  /** The same for a start or a transaction. A small one is parsed only once it is admitted. */
+  /** The same for a start, which then waits at the door with the others of its type. */
   <T> void parseStart(
       Exchange exchange,
-      boolean isWorkflow,
+      Function<ByteString, T> parser,
+      Function<T, String> type,
+      Consumer<Outcome<Status>> answer,
+      BiConsumer<Tenant.Admitted, T> then) {
+    var flow = flowOf(exchange);
+    int bytes = 2 * exchange.body().size(); // The body, and the input that is parsed from it.
+    parse(
+        exchange,
+        parser,
+        form ->
+            admit(exchange, type.apply(form), flow, bytes, answer, it -> then.accept(it, form)));
+  }
+
+  /** The same for a transaction. A small one is parsed only once it is admitted. */
+  <T> void parseTransaction(
+      Exchange exchange,
       Function<ByteString, T> parser,
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
-    var id = exchange.subject();
+    var flow = flowOf(exchange);
     var body = exchange.body();
-    int bytes =
-        Math.max(Door.bytesOf(body.size()), exchange.holdsItsConnection() ? connectionBytes : 0);
     Consumer<Supplier<T>> admit =
         parsed ->
-            exchange
-                .tenant()
-                .admit(
-                    id,
-                    bytes,
-                    isWorkflow,
-                    answer,
-                    admitted -> exchange.handle(body, _ -> then.accept(admitted, parsed.get())));
+            admit(exchange, null, flow, body.size(), answer, it -> then.accept(it, parsed.get()));
     if (isLarge(exchange)) {
       parse(exchange, parser, parsed -> admit.accept(() -> parsed));
     } else {
       admit.accept(() -> parser.apply(body));
     }
+  }
+
+  private void admit(
+      Exchange exchange,
+      @Nullable String type,
+      String flow,
+      int bodyBytes,
+      Consumer<Outcome<Status>> answer,
+      Consumer<Tenant.Admitted> then) {
+    var body = exchange.body();
+    exchange
+        .tenant()
+        .admit(
+            exchange.subject(),
+            type,
+            flow,
+            Math.max(Door.bytesOf(bodyBytes), exchange.holdsItsConnection() ? connectionBytes : 0),
+            exchange::retryAfter,
+            answer,
+            admitted -> exchange.handle(body, _ -> then.accept(admitted)));
+  }
+
+  private static String flowOf(Exchange exchange) {
+    var flow = exchange.header(FLOW);
+    if (flow != null && flow.length() > MAX_FLOW_CHARS) {
+      throw new IllegalArgumentException(
+          "The header Fermata-Flow may have %d characters at most.".formatted(MAX_FLOW_CHARS));
+    }
+    return flow == null ? "" : flow;
   }
 
   private <T> void parseOffLane(

@@ -79,8 +79,8 @@ final class ClientRoutes {
     var trace = Parameters.trace(exchange.header(TRACE));
     bodies.parseStart(
         exchange,
-        true,
         StartForm::of,
+        StartForm::type,
         withStatus(exchange, 202),
         (admitted, form) -> admitted.start(form.type(), form.input(), trace));
   }
@@ -113,9 +113,8 @@ final class ClientRoutes {
   }
 
   private void transact(Exchange exchange) {
-    bodies.parseStart(
+    bodies.parseTransaction(
         exchange,
-        false,
         exchange.tenant()::checkTransaction,
         withStatus(exchange, 200),
         Tenant.Admitted::transact);

@@ -37,12 +37,14 @@ import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Grants.Grant;
 import dev.fermata.core.worker.calls.LeasedCall;
 import dev.fermata.core.worker.calls.ReplyToken;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,14 +106,22 @@ final class Tenant {
     backend.clients.admitLarge(namespace, bytes, request, refused);
   }
 
+  /**
+   * @param type null for a transaction
+   */
   void admit(
       String id,
+      @Nullable String type,
+      String flow,
       int bytes,
-      boolean isWorkflow,
+      IntConsumer retryAfter,
       Consumer<Outcome<Status>> then,
       Consumer<Admitted> next) {
+    var storedType = type == null ? Program.TRANSACTION : namespace.stored(type);
     backend.clients.admit(
-        namespace.stored(id), bytes, isWorkflow, then, it -> next.accept(new Admitted(it)));
+        new ClientService.Arrival(namespace.stored(id), storedType, flow, bytes, retryAfter),
+        then,
+        it -> next.accept(new Admitted(it)));
   }
 
   void status(String id, long waitMillis, Consumer<Outcome<Status>> then) {

@@ -30,6 +30,7 @@ paths:
       summary: Start a workflow
       description: The same id with an equal JSON value is the same workflow. With another it is 409. Once the outcome is no longer kept, either is 410.
       parameters:
+        - $ref: '#/components/parameters/Flow'
         - name: traceparent
           in: header
           description: W3C Trace Context, which is passed on to every outside call.
@@ -115,6 +116,7 @@ paths:
       description: It never waits for tuples, but aborts with the reason `no-match`, or `reserved` if workflows have reserved what it takes, or `forbidden` if a grant is revoked while it runs.
       parameters:
         - $ref: '#/components/parameters/Id'
+        - $ref: '#/components/parameters/Flow'
       requestBody:
         required: true
         content:
@@ -1283,6 +1285,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Made by `fermata token`. }
   parameters:
+    Flow:
+      name: Fermata-Flow
+      in: header
+      description: Any name, such as that of an item or a customer. Under overload the flows take turns, so only those that ask for more than their share wait or get 429.
+      schema: { type: string, maxLength: 256 }
     Labels:
       name: label
       in: query

@@ -3,25 +3,24 @@ package dev.fermata.core.admission;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.AdmissionTimings;
 import dev.fermata.core.tuple.Namespace;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Where clients' starts wait, on the lane that received them, until their home has room. They are
- * not parsed yet, so neither waiting nor a refusal costs more than the HTTP exchange.
+ * Where clients' starts wait, on the lane that received them, until their home has room. So neither
+ * waiting nor a refusal costs much more than the HTTP exchange.
  *
- * <p>The door measures nothing. It keeps a window of starts in flight for each namespace and home,
- * as in credit-based flow control, and the home's answers make that wider or narrower. A start
- * waits for {@link AdmissionTimings#doorWaitMillis}, in order of arrival, which outlasts a burst,
- * an election or cold code. Once one has been refused, or its queue has helped to fill half of the
- * room for waiting, the home is <i>flooded</i>: the newest goes first, and the others are refused
- * soon, as in Maurer's "Fail at Scale".
+ * <p>The door measures nothing. It keeps a window of starts in flight for each type and home, as in
+ * credit-based flow control, and the home's answers make that wider or narrower. The flows that
+ * clients name take turns at a window. A start waits for {@link AdmissionTimings#doorWaitMillis},
+ * in order of arrival, which outlasts a burst, an election or cold code. Once one has been refused,
+ * or its queue has helped to fill half of the room for waiting, the home is <i>flooded</i>: the
+ * newest goes first, and the others are refused soon, as in Maurer's "Fail at Scale".
  *
  * <p>Invariant: each start is let in or refused, exactly once. See journal/admission.md.
  */
@@ -38,6 +37,12 @@ public final class Door {
   /** A transaction costs half as much as a workflow, at most. */
   private static final int EARLY_REFUSALS_FOR_A_TRANSACTION = EARLY_REFUSALS_FOR_A_WORKFLOW / 2;
 
+  /** A lane that is on time can afford more, so that the repeats of a flood soon end with it. */
+  private static final int SPARE_REFUSALS_FOR_A_WORKFLOW = 2 * EARLY_REFUSALS_FOR_A_WORKFLOW;
+
+  /** A client that waited for longer would hardly notice when the overload ends. */
+  private static final int MAX_RETRY_AFTER_SECONDS = 10;
+
   /** The first width of a window is the resting limit of a lane, divided by this. */
   private static final int FIRST_WINDOWS_IN_A_LIMIT = 8;
 
@@ -45,19 +50,15 @@ public final class Door {
   public interface Visitor {
     void letIn();
 
-    void refuse();
+    /**
+     * @param reason what its home has last said of why it holds such starts back, or empty
+     */
+    void refuse(String reason, int retryAfterSeconds);
   }
 
-  private record Waiting(Visitor visitor, int bytes, long sinceMillis) {}
-
   /** One namespace's way to one home. */
-  public final class Window {
-    private final Deque<Waiting> waiting = new ArrayDeque<>();
-    private int width = firstWidth;
-    private int inFlight;
-    private long floodedUntil = Long.MIN_VALUE;
-    private int earlyRefusals;
-    private boolean lettingIn;
+  public final class Way {
+    private final Map<String, Window> byType = new LinkedHashMap<>();
 
     /**
      * The bodies of the open requests, by class. Each class and home has a bound of its own, so
@@ -65,24 +66,17 @@ public final class Door {
      */
     private final long[] openBytes = new long[Priority.values().length];
 
-    private Window() {}
+    private Way() {}
 
-    /**
-     * Lets a start in when there is room, which may be at once, or refuses it.
-     *
-     * @param bytes what it is charged while it waits
-     */
-    public void enter(int bytes, Visitor visitor) {
-      if (waiting.isEmpty() && hasRoom()) {
-        visitor.letIn();
-        return;
+    /** A window is kept for good, so the caller must bound the number of types. */
+    public Window of(String type) {
+      var window = byType.get(type);
+      if (window == null) {
+        window = new Window(this);
+        byType.put(type, window);
+        windows.add(window);
       }
-      waiting.add(new Waiting(visitor, bytes, loop.millis()));
-      memory.add(bytes);
-      while (memory.isSpent() && !memory.isEmpty()) {
-        Collections.max(windows, LONGEST).refuseOldest(Cause.QUEUE_FULL);
-      }
-      expireSoon();
+      return window;
     }
 
     /** Whether one more request of this class may be open. */
@@ -92,16 +86,66 @@ public final class Door {
 
     /** Counts an open request's body, or returns its bytes if the number is negative. */
     public void hold(Priority priority, int bytes) {
+      boolean wasFull = !hasBytesFor(Priority.START);
       openBytes[priority.ordinal()] += bytes;
-      if (bytes < 0) {
-        letInMore();
+      if (wasFull && hasBytesFor(Priority.START)) {
+        // The type that goes first may take all the room, so they take turns.
+        var turn = List.copyOf(byType.keySet());
+        turn.stream().limit(1).forEach(type -> byType.put(type, byType.remove(type)));
+        turn.forEach(type -> of(type).letInMore());
       }
+    }
+  }
+
+  /** The starts of one type on their way to one home. */
+  public final class Window {
+    private final Way way;
+    private final WaitingStarts waiting = new WaitingStarts();
+    private String reason = "";
+
+    /** How many it has let in lately. The count is halved once a second. */
+    private double letInLately;
+
+    private long halvedAtMillis = loop.millis();
+    private int width = firstWidth;
+    private int inFlight;
+    private int earlyRefusals;
+    private long floodedUntil = Long.MIN_VALUE;
+    private boolean lettingIn;
+
+    private Window(Way way) {
+      this.way = way;
+    }
+
+    /**
+     * Lets a start in when there is room, which may be at once, or refuses it.
+     *
+     * @param bytes what it is charged while it waits
+     */
+    public void enter(String flow, int bytes, Visitor visitor) {
+      if (waiting.isEmpty() && hasRoom()) {
+        visitor.letIn();
+        return;
+      }
+      waiting.add(new WaitingStarts.Start(flow, visitor, bytes, loop.millis()));
+      memory.add(bytes);
+      waitingStarts++;
+      while (memory.isSpent() && !memory.isEmpty()) {
+        var longest = Collections.max(windows, LONGEST);
+        longest.refuse(longest.waiting.removeOldestOfFattest(), Cause.QUEUE_FULL);
+      }
+      expireSoon();
     }
 
     /** Takes a place in the window, until the start is {@link #answered} or {@link #givenUp}. */
     public void sent(boolean isTransaction) {
       int earned = isTransaction ? EARLY_REFUSALS_FOR_A_TRANSACTION : EARLY_REFUSALS_FOR_A_WORKFLOW;
       earlyRefusals = Math.min(earlyRefusals + earned, waiting.size());
+      if (!isTransaction && loop.lagMillis() <= timings.targetLagMillis) {
+        spareRefusals = Math.min(spareRefusals + SPARE_REFUSALS_FOR_A_WORKFLOW, waitingStarts);
+      }
+      forgetOldStarts();
+      letInLately++;
       inFlight++;
     }
 
@@ -110,8 +154,13 @@ public final class Door {
       inFlight++;
     }
 
-    /** A window that is at least half used grows, so it doubles in each round trip. */
-    public void answered(boolean homeHasEnough) {
+    /**
+     * A window that is at least half used grows, so it doubles in each round trip.
+     *
+     * @param reason why the home holds such starts back, or empty
+     */
+    public void answered(boolean homeHasEnough, String reason) {
+      this.reason = reason;
       if (homeHasEnough) {
         width = Math.max(1, Math.min(width, inFlight) - 1);
       } else if (width <= 2 * inFlight || width < firstWidth) {
@@ -126,7 +175,7 @@ public final class Door {
     }
 
     private boolean hasRoom() {
-      return inFlight < width && hasBytesFor(Priority.START);
+      return inFlight < width && way.hasBytesFor(Priority.START);
     }
 
     private boolean isFlooded() {
@@ -143,9 +192,9 @@ public final class Door {
       }
       lettingIn = true;
       while (!waiting.isEmpty() && hasRoom()) {
-        var next = isFlooded() ? waiting.removeLast() : waiting.removeFirst();
+        var next = waiting.removeNext(isFlooded());
         memory.add(-next.bytes);
-
+        waitingStarts--;
         next.visitor.letIn();
       }
       lettingIn = false;
@@ -153,22 +202,44 @@ public final class Door {
 
     /** Refuses the oldest start if its time is over, and returns whether it was. */
     private boolean expireOne() {
-      boolean early = isFlooded() && (earlyRefusals > 0 || isShortOfRoom());
+      boolean early = isFlooded() && (earlyRefusals + spareRefusals > 0 || isShortOfRoom());
       long maxMillis = early ? timings.floodedWaitMillis : timings.doorWaitMillis;
-      if (waiting.isEmpty() || loop.millis() - waiting.getFirst().sinceMillis < maxMillis) {
+      if (waiting.isEmpty() || loop.millis() - waiting.oldest().sinceMillis < maxMillis) {
         return false;
       }
       markFlooded();
-      earlyRefusals = Math.max(0, earlyRefusals - 1);
-      refuseOldest(Cause.QUEUE_DELAY);
+      if (earlyRefusals > 0) {
+        earlyRefusals--;
+      } else if (spareRefusals > 0) {
+        spareRefusals--;
+      }
+      refuse(waiting.removeOldest(), Cause.QUEUE_DELAY);
       return true;
     }
 
-    private void refuseOldest(Cause cause) {
-      var oldest = waiting.removeFirst();
-      memory.add(-oldest.bytes);
+    private void refuse(WaitingStarts.Start start, Cause cause) {
+      memory.add(-start.bytes);
+      waitingStarts--;
       scheduler.countRefusal(Priority.START, cause);
-      oldest.visitor.refuse();
+      start.visitor.refuse(reason, retryAfterSeconds());
+    }
+
+    /** Spreads the repeats of all that wait over so long that each could be refused early. */
+    private int retryAfterSeconds() {
+      forgetOldStarts();
+      double refusalsInASecond =
+          (EARLY_REFUSALS_FOR_A_WORKFLOW + SPARE_REFUSALS_FOR_A_WORKFLOW)
+              * Math.max(1, letInLately);
+      return (int)
+          Math.clamp(Math.ceil(waiting.size() / refusalsInASecond), 1, MAX_RETRY_AFTER_SECONDS);
+    }
+
+    private void forgetOldStarts() {
+      long seconds = (loop.millis() - halvedAtMillis) / 1_000;
+      if (seconds > 0) {
+        letInLately = Math.scalb(letInLately, (int) -Math.min(seconds, Long.SIZE));
+        halvedAtMillis += seconds * 1_000;
+      }
     }
   }
 
@@ -183,8 +254,13 @@ public final class Door {
 
   private final List<Window> windows = new ArrayList<>();
 
-  /** The same, by namespace and the number of the shard. */
-  private final Map<Namespace, List<Window>> ways = new HashMap<>();
+  /** By namespace and the number of the shard. */
+  private final Map<Namespace, List<Way>> ways = new HashMap<>();
+
+  private int waitingStarts;
+
+  /** A lane that is on time earns these for any of its windows, since it has time for all alike. */
+  private int spareRefusals;
 
   private boolean timerIsSet;
 
@@ -201,11 +277,10 @@ public final class Door {
     return REQUEST_BYTES + bodyBytes;
   }
 
-  public Window to(Namespace namespace, int home) {
+  public Way to(Namespace namespace, int home) {
     var own = ways.computeIfAbsent(namespace, _ -> new ArrayList<>());
     while (own.size() <= home) {
-      own.add(new Window());
-      windows.add(own.getLast());
+      own.add(new Way());
     }
     return own.get(home);
   }
@@ -233,8 +308,8 @@ public final class Door {
       windows.stream().filter(it -> it.waiting.size() > longest / 2).forEach(Window::markFlooded);
     }
     long endMicros = loop.micros() + timings.timeSliceMicros;
-    for (int home = 0; home < windows.size(); home++) {
-      while (windows.get(home).expireOne()) {
+    for (int i = 0; i < windows.size(); i++) {
+      while (windows.get(i).expireOne()) {
         if (loop.micros() >= endMicros) {
           loop.after(0, this::expire);
           return;

@@ -1,8 +1,10 @@
 package dev.fermata.core.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -24,24 +26,34 @@ final class FairQueue {
   static final class Flow {
     final FairQueue queue;
     final int key;
+
+    /** If it has one, that tells it from the other flows with its key. */
+    private final @Nullable Gate gate;
+
     private @Nullable Task first;
     private @Nullable Task last;
     private int waiting;
     private int inProgress;
     private boolean isAtShare;
 
-    private Flow(FairQueue queue, int key) {
+    private Flow(FairQueue queue, int key, @Nullable Gate gate) {
+      this.gate = gate;
       this.queue = queue;
       this.key = key;
     }
 
     /** Counts one more task as in progress, until it is {@link #finished}. */
     void occupy() {
-      inProgress++;
+      begun(1);
+    }
+
+    private void begun(int cost) {
+      inProgress += cost;
+      queue.inProgress += key == Flows.LARGE ? 0 : cost;
     }
 
     void finished(int cost) {
-      inProgress -= cost;
+      begun(-cost);
       if (isAtShare) {
         queue.atShare.remove(this);
         queue.makeReady(this);
@@ -51,26 +63,33 @@ final class FairQueue {
 
     private void forgetIfIdle() {
       if (inProgress == 0 && waiting == 0) {
-        queue.flows.remove(key);
+        queue.flows.remove(gate == null ? Integer.valueOf(key) : gate);
       }
     }
   }
 
   final LaneScheduler.Tenant tenant;
   final Priority priority;
-  private final Map<Integer, Flow> flows = new HashMap<>();
 
-  /** Each flow with a waiting task is in just one of these two. */
+  /** By their gates, or else by their keys. */
+  private final Map<Object, Flow> flows = new HashMap<>();
+
+  /** Each flow with a waiting task is in just one of these three. */
   private final Queue<Flow> ready = new ArrayDeque<>();
 
   private final Set<Flow> atShare = new LinkedHashSet<>();
+  private final List<Flow> atGate = new ArrayList<>(0);
 
   /** Each waiting task is in just one of these two. */
   final Task.Line refusable = new Task.Line();
 
   private final Task.Line promised = new Task.Line();
   private long refusableBytes;
+  private int inProgress;
   private boolean oldestHasTurn;
+
+  /** Gates that were closed are asked again once in each round of the other flows. */
+  private int startsSinceAsking;
 
   FairQueue(LaneScheduler.Tenant tenant, Priority priority) {
     this.tenant = tenant;
@@ -81,13 +100,26 @@ final class FairQueue {
     return refusable.size + promised.size;
   }
 
+  /** How many of its tasks are in progress, large ones apart. */
+  int inProgress() {
+    return inProgress;
+  }
+
   int waitingIn(int key) {
     var flow = size() == 0 ? null : flows.get(key);
     return flow == null ? 0 : flow.waiting;
   }
 
-  @Nullable Task oldestIn(int key) {
-    var flow = size() == 0 ? null : flows.get(key);
+  int waitingAtGates() {
+    int count = 0;
+    for (var flow : atGate) {
+      count += flow.waiting;
+    }
+    return count;
+  }
+
+  @Nullable Task oldestIn(Object keyOrGate) {
+    var flow = size() == 0 ? null : flows.get(keyOrGate);
     return flow == null ? null : flow.first;
   }
 
@@ -109,8 +141,18 @@ final class FairQueue {
   Flow flow(int key) {
     var flow = flows.get(key);
     if (flow == null) {
-      flow = new Flow(this, key);
+      flow = new Flow(this, key, null);
       flows.put(key, flow);
+    }
+    return flow;
+  }
+
+  /** The same for the starts of clients that wait at this gate. */
+  Flow flow(Gate gate) {
+    var flow = flows.get(gate);
+    if (flow == null) {
+      flow = new Flow(this, Flows.CLIENTS, gate);
+      flows.put(gate, flow);
     }
     return flow;
   }
@@ -131,15 +173,27 @@ final class FairQueue {
 
   /** Takes the next task of a flow that has less than its share in progress. */
   @Nullable Task start() {
+    if (ready.isEmpty() || ++startsSinceAsking > ready.size()) {
+      startsSinceAsking = 0;
+      ready.addAll(atGate);
+      atGate.clear();
+    }
     for (var flow = ready.poll(); flow != null; flow = ready.poll()) {
       if (flow.inProgress >= tenant.roomOf(priority, flow.key)) {
         flow.isAtShare = true;
         atShare.add(flow);
         continue;
       }
+      if (flow.gate != null) {
+        if (!flow.gate.isOpen()) {
+          atGate.add(flow);
+          continue;
+        }
+        flow.gate.passed();
+      }
       var task = Objects.requireNonNull(flow.first);
       unlist(task);
-      flow.inProgress += task.cost;
+      flow.begun(task.cost);
       if (flow.waiting > 0) {
         makeReady(flow);
       }
@@ -161,7 +215,7 @@ final class FairQueue {
         || task.flow.inProgress >= OVERDUE_SHARES * share) {
       return null;
     }
-    task.flow.inProgress += task.cost;
+    task.flow.begun(task.cost);
     remove(task);
     return task;
   }
@@ -171,7 +225,9 @@ final class FairQueue {
     var flow = task.flow;
     unlist(task);
     if (flow.waiting == 0) {
-      (flow.isAtShare ? atShare : ready).remove(flow);
+      if (!atGate.remove(flow)) {
+        (flow.isAtShare ? atShare : ready).remove(flow);
+      }
       flow.isAtShare = false;
       flow.forgetIfIdle();
     }

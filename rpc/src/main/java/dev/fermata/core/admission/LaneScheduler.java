@@ -42,6 +42,15 @@ public final class LaneScheduler {
    */
   private static final int TASKS_IN_A_BATCH = 8;
 
+  /**
+   * While sleepers' work waits, starts have this part of the limit. So ordinary trade goes on
+   * beside a crowd, and a flood still gives way to the work that it has caused.
+   */
+  private static final double STARTS_BESIDE_A_CROWD = 1 / 8.0;
+
+  /** One channel's recent workflows may so have a quarter of the room for resumes. */
+  private static final int RECENT_SHARES = 8;
+
   private static final int CLASSES = Priority.values().length;
 
   /**
@@ -108,18 +117,34 @@ public final class LaneScheduler {
       long maxBytes = flow == Flows.LARGE ? budgets.queueBytes() / 2 : budgets.queueBytes();
       if (timeoutMillis <= 0) {
         submit(priority, flow, bytes, work);
-      } else if (queue(priority).refusableBytes() >= maxBytes) {
-        refusals.count(priority, Cause.QUEUE_FULL);
-        refused.accept(Cause.QUEUE_FULL);
-      } else {
+      } else if (!refusesAsFull(priority, maxBytes, refused)) {
         long now = loop.millis();
         add(new Task(queue(priority).flow(flow), bytes, now, now + timeoutMillis, work, refused));
       }
     }
 
+    /** Queues a client's small start in the same way. The starts of each gate are one flow. */
+    public void submitStart(
+        Gate gate, long timeoutMillis, int bytes, Consumer<Permit> work, Consumer<Cause> refused) {
+      if (!refusesAsFull(Priority.START, budgets.queueBytes(), refused)) {
+        long now = loop.millis();
+        var flow = queue(Priority.START).flow(gate);
+        add(new Task(flow, bytes, now, now + timeoutMillis, work, refused));
+      }
+    }
+
+    private boolean refusesAsFull(Priority priority, long maxBytes, Consumer<Cause> refused) {
+      if (queue(priority).refusableBytes() < maxBytes) {
+        return false;
+      }
+      refusals.count(priority, Cause.QUEUE_FULL);
+      refused.accept(Cause.QUEUE_FULL);
+      return true;
+    }
+
     /** Whether so many starts wait that sending more would only make them wait longer. */
-    public boolean hasEnoughStarts() {
-      var oldest = queue(Priority.START).oldestIn(Flows.CLIENTS);
+    public boolean hasEnoughStarts(Gate gate) {
+      var oldest = queue(Priority.START).oldestIn(gate);
       return oldest != null && loop.millis() - oldest.sinceMillis > timings.startQueueMillis;
     }
 
@@ -154,6 +179,9 @@ public final class LaneScheduler {
     }
 
     private boolean hasRoomFor(Priority priority) {
+      if (priority == Priority.START && team != null && this == team.clients && team.isCrowded()) {
+        return queue(priority).inProgress() < STARTS_BESIDE_A_CROWD * limit.value();
+      }
       double room = priority.laneShare * limit.value();
       int parties = Math.max(tenants.size(), tasksInProgress < inProgress.size ? 2 : 1);
       return tasksInProgress < room / parties || inProgress.size < room;
@@ -186,6 +214,16 @@ public final class LaneScheduler {
       return resumesPileUp ? 1 / 4.0 : 4;
     }
 
+    /**
+     * The resumes of workflows that have just begun come only as fast as starts are let in. A small
+     * share would make those of a popular channel queue up, while the lane took more starts.
+     */
+    private double sharesOfAChannel(Priority priority) {
+      return priority == Priority.RESUME && team != null && this == team.clients
+          ? RECENT_SHARES
+          : 1;
+    }
+
     /** How much one flow may have in progress. The lowest limit lets in one large request. */
     double roomOf(Priority priority, int flow) {
       return priority.flowShare
@@ -193,7 +231,7 @@ public final class LaneScheduler {
             case Flows.CLIENTS -> Double.POSITIVE_INFINITY;
             case Flows.LARGE -> limit.value();
             case Flows.SLEEPERS -> limit.forFlows() * sharesOfSleepers();
-            default -> limit.forFlows();
+            default -> limit.forFlows() * sharesOfAChannel(priority);
           };
     }
 
@@ -205,10 +243,9 @@ public final class LaneScheduler {
       }
     }
 
-    private boolean isBacklogged(long now) {
+    private boolean hasAcceptedWorkFromBefore(long millis) {
       for (var queue : queues) {
-        if (queue.priority.isAcceptedWork()
-            && queue.hasTaskFromBefore(now - timings.backlogMillis)) {
+        if (queue.priority.isAcceptedWork() && queue.hasTaskFromBefore(millis)) {
           return true;
         }
       }
@@ -222,6 +259,12 @@ public final class LaneScheduler {
     final Tenant clients = new Tenant(share, this);
     final Tenant children = new Tenant(share, this);
     final Tenant triggers = new Tenant(share, this);
+    final Tenant sleepers = new Tenant(share, this);
+
+    boolean isCrowded() {
+      return sleepers.waitingTasks > 0
+          && sleepers.hasAcceptedWorkFromBefore(loop.millis() - timings.answerQueueMillis);
+    }
   }
 
   private final Loop loop;
@@ -300,6 +343,15 @@ public final class LaneScheduler {
       case CHILDREN -> team.children;
       case TRIGGERS -> team.triggers;
     };
+  }
+
+  /**
+   * The tenant for the answers and resumes of clients' workflows that began long ago. Those may all
+   * come at once, whatever is let in now, so they must not queue ahead of today's workflows.
+   */
+  public Tenant sleepers(Namespace namespace) {
+    var _ = tenant(namespace, Party.CLIENTS);
+    return latest.sleepers;
   }
 
   /**
@@ -534,7 +586,8 @@ public final class LaneScheduler {
 
   private boolean start(FairQueue queue, long now, boolean extended) {
     var tenant = queue.tenant;
-    if (queue.priority.isNewWork() && (extended || tenant.isBacklogged(now))) {
+    if (queue.priority.isNewWork()
+        && (extended || tenant.hasAcceptedWorkFromBefore(now - timings.backlogMillis))) {
       return false;
     }
     if (queue.priority.mayRest() && tenant.isResting()) {
@@ -559,14 +612,14 @@ public final class LaneScheduler {
 
   /**
    * Whether this lane's being on time shows that there is room for more of the waiting work. It
-   * does not for large requests, since a lane is on time between two of them. Nor does it for reads
-   * while those in progress are slow: their work is done by the shards' lanes, which would spend
-   * all their time on receiving reads and refusing them.
+   * does not for starts at a closed gate, or for large requests, since a lane is on time between
+   * two of them. Nor does it for reads while those in progress are slow: their work is done by the
+   * shards' lanes, which would spend all their time on receiving reads and refusing them.
    */
   private boolean mayRaiseLimit(FairQueue queue, long now) {
     boolean slow = inProgress.hasTaskFromBefore(now - timings.permitMillis / 2);
     boolean lapsedLately = now - lastLapseAt < timings.permitMillis;
-    return queue.size() > queue.waitingIn(Flows.LARGE)
+    return queue.size() > queue.waitingIn(Flows.LARGE) + queue.waitingAtGates()
         && !(queue.priority == Priority.READ && (slow || lapsedLately));
   }
 

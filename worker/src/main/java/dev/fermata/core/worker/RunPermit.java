@@ -103,7 +103,9 @@ final class RunPermit {
   private void submit(
       LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
     var party = tenancy.getParty();
-    if (party != Party.CHILDREN) {
+    if (tenancy.getSleeper() && priority == Priority.RESUME) {
+      scheduler.sleepers(namespace).submit(priority, flow, bytes, granted);
+    } else if (party != Party.CHILDREN) {
       var tenant =
           tenancy.getTransaction()
               ? scheduler.tenantOfRequest(namespace, party)

@@ -55,6 +55,18 @@ public final class AdmissionTimings extends TimingGroup {
    */
   public final long answerQueueMillis = startQueueMillis;
 
+  /** A workflow that began longer ago than this is served apart from those that just began. */
+  public final long sleeperMillis = doorWaitMillis;
+
+  /** The ages of posted answers are averaged over this long, or longer if they are few. */
+  public final long postRoundMillis = startQueueMillis;
+
+  /** For how long a home remembers how soon a service posts its answers, once it posts none. */
+  public final long forgetPostsMillis = 12 * doorWaitMillis;
+
+  /** Starts are held once a standby's next cut is this late, since their calls could not leave. */
+  public final long lateCutMillis = vary(1_000);
+
   /** For how long after its last task a namespace counts as using a lane. */
   public final long inUseMillis = doorWaitMillis;
 

@@ -154,6 +154,10 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     return service(service).isLive();
   }
 
+  public HeldCalls heldCalls(String service) {
+    return service(service).held;
+  }
+
   public List<ServiceCensus> census() {
     return services.values().stream().map(ServiceCalls::census).toList();
   }

@@ -89,6 +89,7 @@ final class ServiceCalls {
   final Queue<Runnable> releases = new ArrayDeque<>();
 
   final ServiceHealth health;
+  final HeldCalls held;
   final MostRetried mostRetried = new MostRetried();
   private final Map<ByteString, Offer> offers = new HashMap<>();
 
@@ -153,6 +154,9 @@ final class ServiceCalls {
     this.loop = loop;
     permits = new Permits(name, shard, router, loop, dispatch);
     health = new ServiceHealth(loop.timings().workflow(), loop.millis());
+    // Calls to a service that is down or pulls wait for that service, and hold no start back.
+    held =
+        new HeldCalls(() -> health.isDown() || isPulled() ? 0 : count(Section.HELD), loop.millis());
     memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
     respondedAt = loop.millis();
     usedAt = loop.millis();
@@ -279,6 +283,7 @@ final class ServiceCalls {
   }
 
   void tick() {
+    held.tick(loop.millis());
     long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
     offers.values().removeIf(offer -> offer.madeAt <= lapsed);
     keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
@@ -475,6 +480,7 @@ final class ServiceCalls {
     }
     if (wanted > 0) {
       int offered = offerOldest(section, wanted, wakes);
+      held.sent(section == Section.HELD ? offered : 0);
       if (health.needsToken(urgent)) {
         health.spend(offered);
         mostRetried.queueSpent(section, offered);

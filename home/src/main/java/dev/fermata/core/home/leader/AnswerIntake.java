@@ -2,7 +2,9 @@ package dev.fermata.core.home.leader;
 
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.machine.Home;
+import dev.fermata.core.home.scheduling.StartGates;
 import dev.fermata.core.home.scheduling.WorkflowScheduler;
+import dev.fermata.core.home.state.AwaitedPost;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.schema.Answer;
@@ -31,6 +33,7 @@ final class AnswerIntake {
   private final WorkflowTable workflows;
   private final StampingLog homeLog;
   private final WorkflowScheduler scheduler;
+  private final StartGates startGates;
   private final ReplyCheck replyCheck;
 
   /**
@@ -51,7 +54,9 @@ final class AnswerIntake {
       WorkflowTable workflows,
       StampingLog homeLog,
       WorkflowScheduler scheduler,
+      StartGates startGates,
       ReplyCheck replyCheck) {
+    this.startGates = startGates;
     this.replyCheck = replyCheck;
     this.workflows = workflows;
     this.homeLog = homeLog;
@@ -106,6 +111,7 @@ final class AnswerIntake {
       record(input, reply);
       return;
     }
+    startGates.posted(workflow, answer.getCall(), homeLog.now());
     var post = input.toBuilder().setProgram(workflow.start().getProgram()).build();
     var type = workflow.calls().answerType(answer.getCall());
     if (type.isEmpty()) {
@@ -187,13 +193,19 @@ final class AnswerIntake {
         waitsForTheLog
             ? holdBackLaterOnes(workflow.id())
             : scheduler.forwardEarly(workflow, likely);
-    // Batch the answers, so that they can share a log entry with the append that they cause.
-    homeLog.proposeBatched(
-        command,
+    Consumer<HomeResponse> then =
         response -> {
           applied.run();
           reply.accept(response);
-        });
+        };
+    // A post holds one of its sender's connections until it has its receipt. Only the last is
+    // likely to cause an append.
+    if (command.getInput().getPosted() && AwaitedPost.countIn(workflow.calls()) > likely.size()) {
+      homeLog.proposeStamped(command, then);
+    } else {
+      // Batch the answers, so that they can share a log entry with the append that they cause.
+      homeLog.proposeBatched(command, then);
+    }
   }
 
   /** Returns a task to run once this input has been applied. */

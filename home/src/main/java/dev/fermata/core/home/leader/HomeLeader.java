@@ -14,7 +14,7 @@ import dev.fermata.core.home.children.Starters;
 import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.pull.ClaimBroker;
 import dev.fermata.core.home.pull.LeaseReports;
-import dev.fermata.core.home.scheduling.BacklogLimit;
+import dev.fermata.core.home.scheduling.StartGates;
 import dev.fermata.core.home.scheduling.WorkflowScheduler;
 import dev.fermata.core.home.state.CallReports;
 import dev.fermata.core.home.state.HistoryPages;
@@ -56,8 +56,8 @@ import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.WorkflowIds;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
@@ -70,7 +70,7 @@ public final class HomeLeader implements Home.Listener {
   private final Loop loop;
   private final Coordinator coordinator;
   private final WorkflowScheduler scheduler;
-  private final BacklogLimit backlogLimit;
+  private final StartGates startGates;
   private final Slices slices;
   private final TimerQueue timers;
   private final Watches watches;
@@ -104,7 +104,8 @@ public final class HomeLeader implements Home.Listener {
       Monitor monitor,
       Sequencer positions,
       TriggerRuns triggerRuns,
-      ReplyCheck replyCheck) {
+      ReplyCheck replyCheck,
+      LongSupplier cutDelayMillis) {
     this.home = home;
     this.homeLog = homeLog;
     this.policy = policy;
@@ -124,13 +125,13 @@ public final class HomeLeader implements Home.Listener {
             lane::isBehindOnAnswers,
             coordinator::hasRoomAt,
             this::watchAgain);
-    backlogLimit = new BacklogLimit(scheduler, router);
     slices = new Slices(loop, lane, shard);
     dispatcher =
         new CallDispatcher(
             shard, home.workflows, workerPool, homeLog, router, loop, lane.memory(), monitor);
     broker = new ClaimBroker(home.claims, homeLog, router, loop);
     leaseReports = new LeaseReports(home.workflows, homeLog, loop);
+    startGates = new StartGates(scheduler, router, loop, cutDelayMillis, dispatcher::heldCalls);
     var stampingLog = new StampingLog(homeLog, home.workflows, positions, loop);
     timers =
         new TimerQueue(
@@ -155,7 +156,7 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
     homeMetrics = new HomeMetrics(loop, monitor);
 
-    answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, replyCheck);
+    answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, startGates, replyCheck);
     messageIntake = new MessageIntake(home.workflows, stampingLog, answerIntake, monitor);
     var starters = new Starters(router, triggerRuns);
     startGuard = new StartGuard(home.workflows, starters, triggerRuns, homeLog, loop);
@@ -173,6 +174,7 @@ public final class HomeLeader implements Home.Listener {
             dispatcher,
             broker,
             new CallSenderMonitor(home.workflows, workerPool, homeLog, router.pinger(), loop),
+            startGates,
             startGuard,
             announcements,
             appendNotes,
@@ -305,14 +307,20 @@ public final class HomeLeader implements Home.Listener {
   /** The flow in which an input or a message is queued. */
   public int flowOf(HomeRequest request) {
     var id = request.hasSend() ? request.getSend().getWorkflow() : request.getInput().getWorkflow();
-    return request.getInput().getPosted() && !scheduler.isAssigned(id)
+    var workflow = home.workflows.findInMemory(id);
+    return request.getInput().getPosted() && !scheduler.isAssigned(id) && isSleeper(id)
         ? Flows.SLEEPERS
-        : Flows.of(id, home.workflows.flowOf(id));
+        : Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
   }
 
-  /** Why this start must be refused, if too much accepted work waits for memory. */
-  public Optional<String> refusalOf(Start start) {
-    return backlogLimit.refusalOf(start);
+  /** See {@link LaneScheduler#sleepers}. One that is not in memory is taken for one. */
+  public boolean isSleeper(String id) {
+    var workflow = home.workflows.findInMemory(id);
+    return workflow == null || scheduler.isSleeper(workflow);
+  }
+
+  public StartGates startGates() {
+    return startGates;
   }
 
   public long paused() {
@@ -501,6 +509,7 @@ public final class HomeLeader implements Home.Listener {
       }
     }
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
+    startGates.appended(append);
     var applied = answerIntake.noteAppend(append);
     Consumer<HomeResponse> then =
         response -> {

@@ -82,6 +82,10 @@ final class StampingLog implements HomeLog {
     stamp(command, stamped -> log.propose(stamped, applied));
   }
 
+  void proposeStamped(HomeCommand stamped, Consumer<HomeResponse> applied) {
+    log.propose(stamped, applied);
+  }
+
   @Override
   public long proposeBatched(HomeCommand stamped, Consumer<HomeResponse> applied) {
     return log.proposeBatched(stamped, applied);

@@ -45,14 +45,13 @@ final class Overflow {
   /** Notes that a runnable workflow is left out. */
   void add(WorkflowState workflow) {
     needsPass = true;
-    added.merge(BacklogLimit.typeOf(workflow.start()), bytesOf(workflow), Long::sum);
+    added.merge(StartGates.typeOf(workflow.start()), bytesOf(workflow), Long::sum);
   }
 
   /** Notes that a pass has come to a workflow that was left out. */
   void visited(WorkflowState workflow) {
     unvisited.computeIfPresent(
-        BacklogLimit.typeOf(workflow.start()),
-        (_, bytes) -> Math.max(0, bytes - bytesOf(workflow)));
+        StartGates.typeOf(workflow.start()), (_, bytes) -> Math.max(0, bytes - bytesOf(workflow)));
   }
 
   /** Whether so many of this type wait that no more may be accepted. */

@@ -21,6 +21,7 @@ import dev.fermata.core.schema.Load;
 import dev.fermata.core.schema.Loaded;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashSet;
@@ -45,6 +46,8 @@ public final class WorkflowScheduler implements LeaderTask {
 
   /** One tick reads workflows from the store until they make this much. */
   private static final int MAX_READ_BYTES = 8 << 20;
+
+  private static final Tenancy SLEEPER = Tenancy.newBuilder().setSleeper(true).build();
 
   private final WorkflowTable workflows;
   private final WorkerPool workerPool;
@@ -176,6 +179,17 @@ public final class WorkflowScheduler implements LeaderTask {
     return assignments.has(id);
   }
 
+  public boolean isSleeper(WorkflowState workflow) {
+    long ageMillis = loop.wallMillis() - workflow.start().getWallMillis();
+    return ageMillis > loop.timings().admission().sleeperMillis;
+  }
+
+  /** Null unless the workflow is assigned. */
+  @Nullable String typeOf(String id) {
+    var assignment = assignments.get(id);
+    return assignment == null ? null : assignment.type;
+  }
+
   /** Whether the workflow is better left asleep, even with so many more answers. */
   public boolean mayGather(WorkflowState workflow, int arriving) {
     return gathering.pays(workflow, arriving)
@@ -195,7 +209,7 @@ public final class WorkflowScheduler implements LeaderTask {
    * larger bound on disk applies: only running a workflow shows whether it needs that shard.
    */
   boolean isFullOf(Start start) {
-    var type = BacklogLimit.typeOf(start);
+    var type = StartGates.typeOf(start);
     return overflow.isFullOf(type)
         || (isBacklogged()
             && !hasReserve(type)
@@ -251,14 +265,14 @@ public final class WorkflowScheduler implements LeaderTask {
     } else if (!readAgain && mayGather(workflow, 0)) {
       defer(
           new DeferredWorkflows.Entry(
-              workflow.id(), BacklogLimit.typeOf(workflow.start()), GATHERING, 0, false));
+              workflow.id(), StartGates.typeOf(workflow.start()), GATHERING, 0, false));
     } else {
       wake(workflow, readAgain);
     }
   }
 
   private void deferRun(WorkflowState workflow, boolean readAgain) {
-    var type = BacklogLimit.typeOf(workflow.start());
+    var type = StartGates.typeOf(workflow.start());
     defer(
         new DeferredWorkflows.Entry(workflow.id(), type, TO_RUN, largeBytes(workflow), readAgain));
   }
@@ -474,7 +488,7 @@ public final class WorkflowScheduler implements LeaderTask {
       assignment =
           new Assignment(
               workerPool.workerFor(id),
-              BacklogLimit.typeOf(start),
+              StartGates.typeOf(start),
               loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
       assignments.setReadAgain(assignment, deferred.remove(id));
@@ -504,6 +518,8 @@ public final class WorkflowScheduler implements LeaderTask {
       wake.setStart(workflow.start());
     } else if (workflow.start().hasStarter() || workflow.start().getParty() != Party.CLIENTS) {
       wake.setTenancy(Flows.tenancyOf(workflow.start()));
+    } else if (isSleeper(workflow)) {
+      wake.setTenancy(SLEEPER);
     }
     var conflict = workflow.conflict();
     workerPool.send(assignment.worker, conflict == null ? wake : wake.setConflict(conflict));

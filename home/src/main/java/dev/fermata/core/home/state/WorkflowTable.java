@@ -153,10 +153,9 @@ public final class WorkflowTable {
     expected.clear();
   }
 
-  /** The flow that a workflow named when it last parked, or 0 if it is not in memory. */
-  public int flowOf(String id) {
-    var workflow = cache.peek(id);
-    return workflow == null ? 0 : workflow.flow();
+  /** Reads nothing from the store. */
+  public @Nullable WorkflowState findInMemory(String id) {
+    return cache.peek(id);
   }
 
   /** Deletes all traces of a workflow that a split has given to another home. */

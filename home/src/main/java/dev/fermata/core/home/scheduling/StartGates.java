@@ -1,0 +1,145 @@
+package dev.fermata.core.home.scheduling;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
+import dev.fermata.core.home.calls.HeldCalls;
+import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.task.LeaderTask;
+import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.rpc.Outages;
+import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.workflow.Program;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which starts a home holds back or refuses, for what its accepted work still needs. Each
+ * type has a {@link StartGate} for its calls, and is refused while its backlog is full.
+ *
+ * <p>Only running a workflow shows which shards it needs, so workflows are refused by type. A
+ * transaction names its keys, so during an outage it is refused only if it would join the backlog.
+ */
+public final class StartGates implements LeaderTask {
+  private final WorkflowScheduler scheduler;
+  private final Router router;
+  private final Loop loop;
+  private final LongSupplier cutDelayMillis;
+  private final Function<String, HeldCalls> heldCalls;
+  private final Map<String, StartGate> gates = new HashMap<>();
+
+  public StartGates(
+      WorkflowScheduler scheduler,
+      Router router,
+      Loop loop,
+      LongSupplier cutDelayMillis,
+      Function<String, HeldCalls> heldCalls) {
+    this.scheduler = scheduler;
+    this.router = router;
+    this.loop = loop;
+    this.cutDelayMillis = cutDelayMillis;
+    this.heldCalls = heldCalls;
+  }
+
+  public StartGate of(Start start) {
+    return of(typeOf(start));
+  }
+
+  private StartGate of(String type) {
+    var gate = gates.get(type);
+    if (gate == null) {
+      gate = new StartGate(loop, cutDelayMillis, heldCalls);
+      gates.put(type, gate);
+    }
+    return gate;
+  }
+
+  /** Notes that a service has posted an answer, at this shard time. */
+  public void posted(WorkflowState workflow, ByteString call, long now) {
+    var post = AwaitedPost.of(workflow.calls(), call);
+    if (post != null) {
+      of(workflow.start()).posted(post, now - post.madeAt());
+    }
+  }
+
+  /** Notes the calls of an append that must wait for their services. */
+  public void appended(Append append) {
+    var type = append.getHeldCallsCount() == 0 ? null : scheduler.typeOf(append.getWorkflow());
+    if (type == null) {
+      return;
+    }
+    var held = Set.copyOf(append.getHeldCallsList());
+    for (var call : append.getProgress().getIntentsList()) {
+      // The timeout of a patient vote begins anew for as long as it only waits for its turn.
+      if (call.getTimeoutMillis() > 0
+          && !call.getPrepares().getPatient()
+          && held.contains(call.getCall())) {
+        of(type).held(call.getService(), call.getTimeoutMillis());
+      }
+    }
+  }
+
+  @Override
+  public void onChange(WorkflowState workflow) {}
+
+  @Override
+  public void tick() {
+    long longAgo = loop.millis() - loop.timings().admission().forgetPostsMillis;
+    gates.values().removeIf(gate -> gate.forgetBefore(longAgo));
+  }
+
+  @Override
+  public void close() {
+    gates.values().forEach(StartGate::close);
+  }
+
+  /**
+   * The type under which a workflow is counted. Each namespace's transactions are one of their own.
+   */
+  static String typeOf(Start start) {
+    var type = start.getType();
+    return type.equals(Program.TRANSACTION) ? Namespace.of(start.getWorkflow()).stored(type) : type;
+  }
+
+  /**
+   * What the client is told, if this start must be refused. A large one has not waited at its gate,
+   * and is refused while that is shut.
+   */
+  public Optional<String> refusalOf(Start start) {
+    var type = start.getType();
+    if (!scheduler.isFullOf(start)) {
+      var gate = of(start);
+      boolean mustAsk = Flows.isLarge(start.getInput().size()) || gate.isHopeless();
+      return mustAsk ? gate.whyShut() : Optional.empty();
+    }
+    if (Outages.shardGroups(router).findAny().isEmpty()) {
+      return Optional.of(tooMany(type, "for their turn"));
+    }
+    var down =
+        type.equals(Program.TRANSACTION)
+            ? groupsOf(start).filter(group -> Outages.mayBeDown(router, group))
+            : Outages.shardGroups(router);
+    return down.mapToObj(group -> tooMany(type, "while " + Groups.name(group) + " has no majority"))
+        .findFirst();
+  }
+
+  private static String tooMany(String type, String why) {
+    return "Too many of the type '%s' wait %s. Send the same request again later."
+        .formatted(type, why);
+  }
+
+  /** Every commit also needs a position from the control group. */
+  private IntStream groupsOf(Start transaction) {
+    var shards = Program.keysOfTransaction(transaction).mapToInt(router::shardOf).distinct();
+    return IntStream.concat(shards.map(Groups::ofShard), IntStream.of(Groups.CONTROL));
+  }
+}
