@@ -6,6 +6,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.Slowness.Indicator;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.Successors;
 import dev.fermata.core.view.Views;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,7 +138,11 @@ final class OutlierDetector {
       if (status.verdict != null) {
         changed |= releaseIfHealthy(node, status);
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
-        status.verdict = causeOf(worst, report.getValue(), sorted);
+        var cause = causeOf(worst, report.getValue(), sorted);
+        if (cause.getIndicator() == Indicator.STEAL && !successorsHaveTime(node, reports, view)) {
+          continue;
+        }
+        status.verdict = cause;
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(status.verdict));
         changed = true;
       } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {
@@ -146,6 +152,20 @@ final class OutlierDetector {
       }
     }
     return changed;
+  }
+
+  /**
+   * Whether the nodes that would get this one's leads have time to spare, which they show by
+   * reporting their steal. A machine that loses some time to its host still leads one shard faster
+   * than a busy machine leads two.
+   */
+  private static boolean successorsHaveTime(
+      String node, Map<String, List<Measurement>> reports, View view) {
+    return IntStream.range(0, view.getGroupsCount())
+        .filter(group -> view.getGroups(group).getPreferredLeader().equals(node))
+        .mapToObj(group -> Successors.of(view, group, node).orElse(""))
+        .map(successor -> reports.getOrDefault(successor, List.of()))
+        .allMatch(report -> report.stream().anyMatch(it -> it.getIndicator() == Indicator.STEAL));
   }
 
   /** Idle nodes report no syncs, so a disk is then compared with what was usual at its verdict. */

@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Slowness;
@@ -40,6 +41,28 @@ class OutlierDetectorTest {
     next.onProcess("a", 8);
 
     assertThat(next.judged(node).getRelapses()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"idle, true", "busy, false"})
+  void aNodeThatLosesTimeToItsHostKeepsItsLeadsIfItsSuccessorIsBusy(
+      String successor, boolean setAside) {
+    var view = View.newBuilder().addGroups(GroupInfo.getDefaultInstance());
+    view.addGroups(
+        GroupInfo.newBuilder().setPreferredLeader("a").addAllWanted(List.of("a", successor)));
+    var reports = new HashMap<String, List<Measurement>>(Map.of("busy", List.of()));
+    for (var id : List.of("a", "idle", "spare1", "spare2")) {
+      var steal = Measurement.newBuilder().setIndicator(Indicator.STEAL);
+      reports.put(id, List.of(steal.setValue(id.equals("a") ? 300 : 0).build()));
+    }
+    reports.keySet().forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id).setUp(true)));
+    var detector = new OutlierDetector(view.build(), Timings.DEFAULT);
+    for (int round = 0; round < 20; round++) {
+      var _ = detector.judge(reports, view.build());
+    }
+
+    assertThat(detector.judged(NodeInfo.newBuilder().setId("a").build()).hasSlow())
+        .isEqualTo(setAside);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,21 +41,26 @@ public final class Successors {
   public static Optional<String> of(View view, int group, String leader) {
     var plan = new Successors(view);
     var preferred = view.getGroups(group).getPreferredLeader();
-    return preferred.equals(leader)
-        ? plan.shareLeadsOf(leader, group)
-        : plan.candidates(group, leader).filter(preferred::equals).findAny();
+    if (!preferred.equals(leader)) {
+      return plan.candidates(group, leader).filter(preferred::equals).findAny();
+    }
+    // Nodes that are out of service have passed their leads on already.
+    plan.leadsOf(node -> !node.equals(leader) && !Views.isInService(plan.info(node)))
+        .forEachOrdered(plan::passOn);
+    plan.leadsOf(leader::equals).takeWhile(other -> other != group).forEachOrdered(plan::passOn);
+    return plan.choose(group, leader);
   }
 
-  /** Gives away the node's leads, the heaviest first, and returns who gets the wanted one. */
-  private Optional<String> shareLeadsOf(String leader, int wanted) {
-    var groups =
-        IntStream.range(0, view.getGroupsCount())
-            .filter(group -> view.getGroups(group).getPreferredLeader().equals(leader))
-            .boxed()
-            .sorted(comparingInt(group -> -weight(group)))
-            .takeWhile(group -> group != wanted);
-    groups.forEachOrdered(group -> choose(group, leader).ifPresent(node -> give(group, node)));
-    return choose(wanted, leader);
+  /** The groups that prefer one of these leaders, the heaviest first. */
+  private Stream<Integer> leadsOf(Predicate<String> leaders) {
+    return IntStream.range(0, view.getGroupsCount())
+        .filter(group -> leaders.test(view.getGroups(group).getPreferredLeader()))
+        .boxed()
+        .sorted(comparingInt(group -> -weight(group)));
+  }
+
+  private void passOn(int group) {
+    choose(group, view.getGroups(group).getPreferredLeader()).ifPresent(node -> give(group, node));
   }
 
   private Optional<String> choose(int group, String leader) {
