@@ -198,6 +198,11 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean isCatchingUp() {
+    return replica != null && !retired && replica.isCatchingUp();
+  }
+
+  @Override
   public boolean lacksRoom() {
     return replica != null && !retired && replica.lacksRoom();
   }

@@ -398,6 +398,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return stopped ? null : guard.lastEntry();
   }
 
+  /** A copy of the state does not count, since it runs no commands and may take hours. */
+  boolean isCatchingUp() {
+    return leader() != null && state.lacksMissedEntries() && !copies.isOutOfDate();
+  }
+
   boolean lacksRoom() {
     boolean needsCopy = copies.isOutOfDate() || state.store().isUnreadable();
     return !stopped && (needsCopy ? copies.lacksRoom() : filling.lacksRoom());

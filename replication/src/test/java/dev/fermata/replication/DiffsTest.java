@@ -74,6 +74,19 @@ class DiffsTest {
   }
 
   @Test
+  void aFollowerThatReturnsWaitsForNothingOnlyOnceItHasAppliedWhatItMissed() {
+    s.keepWriting(10);
+    s.b.stop(MemoryDisk::crash);
+    s.runFor(3000);
+    long missed = s.a.hashMachine.log.appliedIndex();
+
+    s.b.start(false);
+    assertThat(s.runUntil(() -> s.b.hashMachine.log.report().waitingFor().isEmpty(), 1000))
+        .isTrue();
+    assertThat(s.b.hashMachine.log.appliedIndex()).isGreaterThanOrEqualTo(missed);
+  }
+
+  @Test
   void aSaveTooLargeToSendIsWorkedOutByEachReplica() {
     s.a.hashMachine.write(1, 16 << 20);
     s.links =

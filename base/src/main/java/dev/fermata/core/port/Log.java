@@ -140,6 +140,11 @@ public interface Log<C, R> {
     return false;
   }
 
+  /** Whether this replica is getting or applying the entries that it missed while down. Cheap. */
+  default boolean isCatchingUp() {
+    return false;
+  }
+
   /** Null unless this replica is proven, and a voter as of its last entry. Cheap. */
   @Nullable LastEntry lastEntry();
 

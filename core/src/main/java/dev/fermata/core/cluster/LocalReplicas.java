@@ -81,6 +81,9 @@ public final class LocalReplicas {
   /** The groups that began without this node, and whose replicas this process has seen to. */
   private final Set<Integer> createdLate = new TreeSet<>();
 
+  /** The groups that were opened at this node's start, and have yet to catch up. */
+  private final Set<Integer> returning = new TreeSet<>();
+
   private boolean hasSeenAView;
 
   public LocalReplicas(
@@ -119,6 +122,7 @@ public final class LocalReplicas {
     boolean isFirstView = !hasSeenAView;
     if (!hasSeenAView) {
       hasSeenAView = true;
+      mine.stream().filter(this::belongsHere).forEach(returning::add);
       nodeState.groupsLeft().stream()
           .filter(not(mine::contains))
           .forEach(g -> deleteLeftovers(g, view));
@@ -304,6 +308,7 @@ public final class LocalReplicas {
       localReplicas.values().forEach(it -> it.reconciler().noteCold());
     }
     localReplicas.values().forEach(it -> it.reconciler().tick(it.log(), stopping));
+    noteCatchingUp();
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
     localReplicas.forEach(
         (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));
@@ -312,6 +317,19 @@ public final class LocalReplicas {
       localReplicas.forEach((group, it) -> nodeState.diskUse.measure(group, it.log()));
       nodeState.diskUse.noteSpare(logs.spareBytes());
     }
+  }
+
+  private void noteCatchingUp() {
+    boolean any = false;
+    for (int group : List.copyOf(returning)) {
+      var replica = localReplicas.get(group);
+      if (replica != null && replica.log().isCatchingUp()) {
+        any = true;
+      } else if (replica == null || replica.log().leader() != null) {
+        returning.remove(group);
+      }
+    }
+    nodeState.noteCatchingUp(lane, any);
   }
 
   private void explainIfLeaderless(int group, Log<?, ?> log) {

@@ -201,7 +201,7 @@ public final class Membership {
                 node ->
                     Views.node(newest, node).filter(it -> !it.getZone().equals(zone)).isPresent());
     nodeState.routing().monitor().measured(measurements);
-    var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isWarming());
+    var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isStarting());
     self.setCallsEnded(nodeState.hasEndedItsCalls()).setTokenStore(tokenStore != null);
     self.setMachine(machine).addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =

@@ -67,6 +67,8 @@ public final class NodeState {
 
   private final Set<Integer> lanesWithoutCalls = ConcurrentHashMap.newKeySet();
 
+  private final Set<Integer> lanesCatchingUp = ConcurrentHashMap.newKeySet();
+
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
   private volatile boolean inTouch;
@@ -309,6 +311,22 @@ public final class NodeState {
    */
   public void setWarming(boolean warming) {
     this.warming = warming;
+  }
+
+  void noteCatchingUp(int lane, boolean isCatchingUp) {
+    if (isCatchingUp) {
+      lanesCatchingUp.add(lane);
+    } else {
+      lanesCatchingUp.remove(lane);
+    }
+  }
+
+  /**
+   * Whether the node is still busy with its start. Its lanes lag then, which is no sign of a slow
+   * machine, and it should get no work from others.
+   */
+  boolean isStarting() {
+    return warming || !lanesCatchingUp.isEmpty();
   }
 
   /** Notes whether the replica of this group waits for room on the disk. */

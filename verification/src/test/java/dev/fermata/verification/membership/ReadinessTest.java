@@ -9,6 +9,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.view.Views;
 import dev.fermata.replication.schema.Envelope;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,20 @@ class ReadinessTest {
       assertThat(whyNotReady()).as("why it is not ready").isNotEmpty();
       fleet.scheduler.runFor(10);
     }
+  }
+
+  @Test
+  void andUntilThenTheOthersGiveItNoWork() {
+    fleet.kill("n1");
+    fleet.scheduler.runFor(5_000);
+    fleet.dropped = (to, packet) -> to.equals("n1") && isAppendOfAShard(packet);
+    fleet.start("n1");
+    fleet.scheduler.runFor(3_000);
+    assertThat(Views.node(fleet.view(), "n1").orElseThrow().getWarming()).isTrue();
+
+    fleet.dropped = (_, _) -> false;
+    fleet.scheduler.runFor(3_000);
+    assertThat(Views.node(fleet.view(), "n1").orElseThrow().getWarming()).isFalse();
   }
 
   @Test
