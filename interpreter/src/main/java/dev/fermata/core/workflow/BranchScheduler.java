@@ -452,8 +452,7 @@ public final class BranchScheduler {
     }
     if (matching.involvesSpace()) {
       interpreter.carriedFields().matched(branch.number(), matching, finding);
-      interpreter.inputs().read(matching, finding);
-      conversation.guard().catchUp();
+      conversation.guard().noteRead(interpreter.inputs().read(matching, finding));
     }
     interpreter.pasts().matched(branch, matching, finding);
 

@@ -39,8 +39,15 @@ public final class Inputs {
     return result;
   }
 
-  void read(Wait.Matching match, Finding finding) {
-    reads += Keys.mix(match.digest(), hashOfResult(finding));
+  /** Returns a hash of the match and its result. */
+  long read(Wait.Matching match, Finding finding) {
+    long read = hashOf(match.digest(), finding);
+    reads += read;
+    return read;
+  }
+
+  static long hashOf(int digestOfMatch, Finding finding) {
+    return Keys.mix(digestOfMatch, hashOfResult(finding));
   }
 
   long reads() {
@@ -60,6 +67,10 @@ public final class Inputs {
   /** Whether it has timers that neither race a reply nor can stand for a time of day. */
   boolean hasOnlyLooseTimers() {
     return timers > 0 && !anyListens() && !hasReadTheClock;
+  }
+
+  boolean hasTimers() {
+    return timers > 0;
   }
 
   public boolean anyListens() {

@@ -118,12 +118,6 @@ final class OldCalls {
                     < Math.min(ended.place, firstFiringOf(Objects.requireNonNull(ended.intent))));
   }
 
-  /** Whether a branch waits for a timer that has fired in an earlier run. */
-  boolean awaitsATimerAgain() {
-    return awaited()
-        .anyMatch(it -> it.getKind() == Intent.Kind.TIMER && firstFiringOf(it) < Integer.MAX_VALUE);
-  }
-
   /** Whether this is an old call that first ended after that place in the order of answers. */
   private boolean endedAfter(KnownCall call, int place) {
     boolean hasEnded =

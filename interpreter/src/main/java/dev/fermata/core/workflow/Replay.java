@@ -29,6 +29,9 @@ final class Replay {
         throws PageWanted;
   }
 
+  /** A retry's state holds them. One that reads more may be paused at a late message. */
+  private static final int MAX_LISTED_READS = 256;
+
   private final Execution execution;
   private final Interpreter interpreter;
   private final JournalTail journal;
@@ -147,6 +150,17 @@ final class Replay {
   List<Event> events() {
     long end = Math.min(Math.min(departedAt, journal.position()), length);
     return events.subList(0, (int) (end - checkpointAt));
+  }
+
+  /** The first few distinct hashes that {@link Inputs#read} has returned from this event on. */
+  List<Long> readsFrom(long event) {
+    return events().stream()
+        .skip(event - checkpointAt)
+        .filter(Event::hasFinding)
+        .map(it -> Inputs.hashOf(it.getDigest(), it.getFinding()))
+        .distinct()
+        .limit(MAX_LISTED_READS)
+        .toList();
   }
 
   List<Claim> claims() {

@@ -99,10 +99,8 @@ public final class ReplyGuard {
         oldCalls.note(false);
       }
     }
-    if (isCut && state.hasDoubt()) {
-      state.getDoubtBuilder().clearHoldsUnread();
-    }
     if (isCut) {
+      releaseMessages();
       oldCalls.note(inherited.terms() != null);
       noteCut(inherited.terms());
     } else if (inherited.terms() != null) {
@@ -161,11 +159,24 @@ public final class ReplyGuard {
   /** All branches wait, and no input is left. Returns whether that lets held messages through. */
   boolean rest() {
     state.clearOrderWaived();
-    boolean departs = state.getDoubt().getHoldsUnread() && !oldCalls.awaitsATimerAgain();
-    if (departs) {
-      state.getDoubtBuilder().clearHoldsUnread();
+    return !interpreter.inputs().hasTimers() && releaseMessages();
+  }
+
+  /** Must follow each match on the space, with what {@link Inputs#read} has returned. */
+  void noteRead(long read) {
+    if (isLive && !state.getDoubt().getForeseenReadsList().contains(read)) {
+      releaseMessages();
     }
-    return departs;
+    catchUp();
+  }
+
+  /** Returns whether any were held. */
+  private boolean releaseMessages() {
+    boolean holds = state.getDoubt().getForeseenReadsCount() > 0;
+    if (holds) {
+      state.getDoubtBuilder().clearForeseenReads();
+    }
+    return holds;
   }
 
   /**
@@ -175,7 +186,7 @@ public final class ReplyGuard {
   boolean holdsBack(String mailbox, int number) {
     var doubt = state.getDoubt();
     int next = number;
-    while (doubt.getHoldsUnread() && contains(doubt.getUnreadList(), mailbox, next)) {
+    while (doubt.getForeseenReadsCount() > 0 && contains(doubt.getUnreadList(), mailbox, next)) {
       next++;
     }
     return next > number && interpreter.calls().message(mailbox, next) == null;
@@ -371,8 +382,13 @@ public final class ReplyGuard {
       state.setRetryWaivers(state.getRetryWaivers() + 1);
       return;
     }
+    if (terms.getForeseenReadsCount() > 0) {
+      state
+          .getDoubtBuilder()
+          .clearForeseenReads()
+          .addAllForeseenReads(terms.getForeseenReadsList());
+    }
     for (var range : terms.getMessagesList()) {
-      state.getDoubtBuilder().setHoldsUnread(terms.getHoldsMessages());
       if (!state.getDoubt().getUnreadList().contains(range)) {
         state.getDoubtBuilder().addUnread(range);
       }

@@ -166,11 +166,11 @@ public final class Review {
     var abort = replay.abort();
     boolean saysTheSame = isTrue && replay.saysTheSameAs(base());
     var unanswered = firstUnanswered();
-    boolean leavesMessages = hasEnded() && (saysTheSame || (isTrue && abort != null));
+    var foreseen = hasEnded() && (saysTheSame || (isTrue && abort != null)) ? replay : null;
     if (unanswered != null
         && !compared.changes.isEmpty()
         && timeline.restartsTimersAfter(unanswered, hasEnded())) {
-      return retry(unanswered, leavesMessages);
+      return retry(unanswered, foreseen);
     } else if (isTrue
         && abort != null
         && (unanswered == null || unanswered != firstChange() || hasEnded())) {
@@ -185,7 +185,7 @@ public final class Review {
       return adopt(replay);
     } else if (unanswered != null) {
       // A debit after an approval is simply made again. Older matches are judged after that.
-      return retry(unanswered, leavesMessages);
+      return retry(unanswered, foreseen);
     } else if (!replay.blockedOn().isEmpty()) {
       return Ruling.newBuilder().setBlocked(claims(replay.blockedOn()));
     }
@@ -237,20 +237,23 @@ public final class Review {
   }
 
   private Ruling.Builder retry(long match) {
-    return retry(match, false);
+    return retry(match, null);
   }
 
   /**
-   * @param leavesMessages whether the replay too has ended without reading the messages that came
+   * @param foreseen a replay that has ended, like the run, without the messages that came too late
    */
-  private Ruling.Builder retry(long match, boolean leavesMessages) {
-    var terms = RetryTerms.newBuilder().setPosition(present).setHoldsMessages(leavesMessages);
+  private Ruling.Builder retry(long match, @Nullable Replay foreseen) {
+    var terms = RetryTerms.newBuilder().setPosition(present);
     var data = timeline.dataChannelsFrom(match);
     compared.changes.values().stream()
         .filter(it -> !it.hasTimedOut() && it.was().getPicksCount() > 0)
         .forEach(it -> data.add(it.channel()));
     terms.addAllDataChannels(data).setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
     terms.addAllMessages(timeline.messagesAfter(match));
+    if (foreseen != null && terms.getMessagesCount() > 0) {
+      terms.addAllForeseenReads(foreseen.readsFrom(match));
+    }
     return Ruling.newBuilder().setRetry(Ruling.Retry.newBuilder().setEvent(match).setTerms(terms));
   }
 

@@ -140,6 +140,21 @@ class MessagesTest {
   }
 
   @Test
+  void oneWaiverDoesAlsoIfNewMessagesHaveComeDuringThePause() {
+    var run = start("quotes");
+    assertThat(note(run, "1", "").reply().text()).isEqualTo("old");
+    changeThePrice();
+    run.send(BELL, "ring", new Text(""));
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+    var second = note(run, "2", "");
+
+    run.waive();
+
+    assertThat(second.reply().text()).isEqualTo("new");
+    assertThat(ringAgain(run)).isEqualTo("new");
+  }
+
+  @Test
   void whatACancelledBranchTookStaysTakenAndUnanswered() {
     var run = start("dropsTheListener");
     var taken = note(run, "1", "");

@@ -196,6 +196,16 @@ class PolledRepliesTest {
   }
 
   @Test
+  void thatMessageStaysLateForAFirmDeadlineToo() {
+    start("listensForAnHour", "firmly");
+    skip(HOUR);
+    run.send(DECIDE, "late", YES);
+    replace(LEASE, 1, 2);
+
+    assertThat(run.result(String.class)).isEqualTo("dead");
+  }
+
+  @Test
   void aNewMessageIsNotStuckBehindThatOne() {
     start("listensForAnHour", "returns");
     skip(HOUR);

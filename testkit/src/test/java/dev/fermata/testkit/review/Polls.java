@@ -123,8 +123,10 @@ final class Polls {
 
   @Workflow
   static String listensForAnHour(Flow flow, Text how) {
+    var due = flow.now().plus(HOUR);
     var _ = flow.read(LEASE);
-    var verdict = flow.await(DECIDE.next(), HOUR).isPresent() ? "alive" : "dead";
+    var time = how.text().equals("firmly") ? Duration.between(flow.now(), due) : HOUR;
+    var verdict = flow.await(DECIDE.next(), time).isPresent() ? "alive" : "dead";
     flow.sleep(HOUR);
     if (how.text().equals("aborts")) {
       throw flow.abort(verdict);
