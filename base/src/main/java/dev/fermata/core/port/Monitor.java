@@ -104,6 +104,9 @@ public interface Monitor {
   /** So many requests about a hot channel have been sent as one. */
   default void combined(int requests) {}
 
+  /** An attempt to commit has begun that rests on another, which is still open. */
+  default void chained() {}
+
   /** This node has become the leader of a group. */
   default void elected(ElectionCause cause) {}
 

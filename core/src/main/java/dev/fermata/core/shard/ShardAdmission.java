@@ -96,7 +96,11 @@ final class ShardAdmission implements Server {
     if (space.hasPrepare()) {
       var part = space.getPrepare().getPart();
       int flow = Flows.isLarge(part.getSerializedSize()) ? Flows.LARGE : Flows.of(part);
-      queue(Priority.COMMIT, flow, request, reply);
+      if (space.getPrepare().hasAfter() && flow != Flows.LARGE) {
+        leader.serve(request, reply); // It may wait for its predecessor, and must hold no permit.
+      } else {
+        queue(Priority.COMMIT, flow, request, reply);
+      }
     } else if (space.hasCheck()) {
       queue(Priority.COMMIT, Flows.of(space.getCheck().getClaimsList()), request, reply);
     } else if (space.hasTicket()) {

@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <pre>
  * begin SHARD...                           an append asks for an attempt on these shards
+ * chain WORKFLOW [PREDECESSOR]             the same on shard 0, after a conflict
+ * cancel ATTEMPT                           the log applies a cancel before its proposals
  * vote SHARD ATTEMPT VERDICT [FOOTPRINT]   a shard answers a prepare
  * position N                               the sequencer answers the oldest request
  * apply | refuse                           the log applies, or refuses, its oldest proposal
@@ -80,6 +82,8 @@ class CoordinatorStoriesTest {
     var words = List.of(line.split(" ", -1));
     switch (words.getFirst()) {
       case "begin" -> begin(words.subList(1, words.size()));
+      case "chain" -> chain(words.get(1), words.size() > 2 ? words.get(2) : "");
+      case "cancel" -> cancel(words.get(1));
       case "vote" -> startPreparing(words);
       case "position" -> positionRequests.remove().accept(position(words.get(1)));
       case "apply" -> apply(proposals.remove());
@@ -116,6 +120,18 @@ class CoordinatorStoriesTest {
     proposals.add(HomeCommand.newBuilder().setAppend(coordinator.begin(append.build())).build());
   }
 
+  private void chain(String workflow, String predecessor) {
+    var append = Append.newBuilder().setFollows(predecessor);
+    append.getContenderBuilder().setWorkflow(workflow).setConflicts(1);
+    append.addPartsBuilder().setShard(0);
+    proposals.add(HomeCommand.newBuilder().setAppend(coordinator.begin(append.build())).build());
+  }
+
+  private void cancel(String attempt) {
+    var abort = Decision.newBuilder().setAttempt(attemptId(attempt)).build();
+    coordinator.decided(requireNonNull(attempts.decide(abort)));
+  }
+
   private void requestPosition(Consumer<Position> then) {
     answers.add("sequencer: next");
     positionRequests.add(then);
@@ -126,6 +142,7 @@ class CoordinatorStoriesTest {
     if (command.hasDecide()) {
       var decide = command.getDecide();
       var why = decide.hasConflict() ? ", " + decide.getConflict().getVerdict() : "";
+      why = decide.hasIfCommitted() ? ", if " + name(decide.getIfCommitted()) + " has" : why;
       answers.add("log: " + describe(decide.getDecision()) + why.toLowerCase(Locale.ROOT));
     } else {
       command.getForget().getAttemptsList().forEach(id -> answers.add("log: forget " + name(id)));
@@ -137,7 +154,7 @@ class CoordinatorStoriesTest {
       attempts.intend(Coordinator.attemptOf(command.getAppend()));
       coordinator.appended(command.getAppend().getAttempt());
     } else if (command.hasDecide()) {
-      var decided = attempts.decide(command.getDecide().getDecision());
+      var decided = attempts.decide(command.getDecide());
       if (decided != null) {
         coordinator.decided(decided);
       }
@@ -152,9 +169,11 @@ class CoordinatorStoriesTest {
 
   private void receive(int shard, Request request, Consumer<Response> reply) {
     if (request.getSpace().hasPrepare()) {
-      var attempt = name(request.getSpace().getPrepare().getAttempt());
+      var prepare = request.getSpace().getPrepare();
+      var attempt = name(prepare.getAttempt());
+      var after = prepare.hasAfter() ? " after " + name(prepare.getAfter()) : "";
       unanswered.put(shard + " " + attempt, reply);
-      answers.add("shard %d: prepare %s".formatted(shard, attempt));
+      answers.add("shard %d: prepare %s%s".formatted(shard, attempt, after));
     } else {
       var settle = request.getSpace().getSettle();
       var decisions =
@@ -182,13 +201,16 @@ class CoordinatorStoriesTest {
         .accept(Response.newBuilder().setSpace(response).build());
   }
 
+  private static AttemptId attemptId(String name) {
+    var numbers = name.split("\\.", -1);
+    return AttemptId.newBuilder()
+        .setTerm(Long.parseLong(numbers[0]))
+        .setCounter(Long.parseLong(numbers[1]))
+        .build();
+  }
+
   private void inquire(String attempt) {
-    var numbers = attempt.split("\\.", -1);
-    var id =
-        AttemptId.newBuilder()
-            .setTerm(Long.parseLong(numbers[0]))
-            .setCounter(Long.parseLong(numbers[1]));
-    var known = coordinator.answer(Inquiry.newBuilder().addAttempts(id).build());
+    var known = coordinator.answer(Inquiry.newBuilder().addAttempts(attemptId(attempt)).build());
     answers.add(known.getDecisionsCount() == 0 ? "no decision" : describe(known.getDecisions(0)));
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.commit;
 
+import dev.fermata.core.schema.Decide;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Store;
@@ -48,6 +49,21 @@ public final class Attempts {
   public void intend(Attempt attempt) {
     attempts.put(attempt.getId(), attempt);
     changed.add(attempt.getId());
+  }
+
+  /**
+   * Like {@link #decide(Decision)}. The leader proposes a chain's commits together, but a cancel or a
+   * refused append may come first in the log, so the condition is judged here.
+   */
+  public @Nullable Attempt decide(Decide proposed) {
+    var decision = proposed.getDecision();
+    if (proposed.hasIfCommitted()) {
+      var predecessor = attempts.get(proposed.getIfCommitted());
+      if (predecessor == null || !predecessor.hasPosition()) {
+        return decide(decision.toBuilder().clearPosition().build());
+      }
+    }
+    return decide(decision);
   }
 
   /**

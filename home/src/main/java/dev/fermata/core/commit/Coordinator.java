@@ -1,5 +1,6 @@
 package dev.fermata.core.commit;
 
+import org.jspecify.annotations.Nullable;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.MemoryBudget;
@@ -33,6 +34,10 @@ import java.util.function.Consumer;
  * for an attempt that is in the log, and a shard that asks about any other attempt is told that it
  * aborted ("presumed abort").
  *
+ * <p>Attempts may form a <i>chain</i>, in which each rests on the changes of the one before it. They
+ * prepare side by side, and commit in order. An abort aborts the rest of the chain, and so does a
+ * change of leader.
+ *
  * <p>Invariant: a shard is told to commit only after the home's log has applied that decision.
  */
 public final class Coordinator {
@@ -59,8 +64,14 @@ public final class Coordinator {
    */
   private final Queue<OpenCommit> ticking = new ArrayDeque<>();
 
-  /** The inherited attempts for which there is no memory. Each is aborted, and made again later. */
-  private final Queue<OpenCommit> unaffordable = new ArrayDeque<>();
+  /**
+   * The inherited attempts that follow another, or for which there is no memory. Each is aborted,
+   * and made again later.
+   */
+  private final Queue<OpenCommit> abandoned = new ArrayDeque<>();
+
+  /** The latest open attempt of each workflow that has met a conflict. Only those form chains. */
+  private final Map<String, OpenCommit> followable = new HashMap<>();
 
   /** The number of open attempts of each workflow. */
   private final Map<String, Integer> workflows = new HashMap<>();
@@ -103,10 +114,10 @@ public final class Coordinator {
     for (var attempt : attempts.all()) {
       if (attempt.getDecided()) {
         resumed.add(track(attempt, 0));
-      } else if (attempt.getPartsList().stream().allMatch(part -> hasRoomAt(part.getShard()))) {
+      } else if (!attempt.hasAfter() && attempt.getPartsList().stream().allMatch(part -> hasRoomAt(part.getShard()))) {
         resumed.add(track(attempts.whole(attempt.getId()), 0));
       } else {
-        unaffordable.add(track(Attempts.outlineOf(attempt).build(), 0));
+        abandoned.add(track(Attempts.outlineOf(attempt).build(), 0));
       }
     }
     for (var open : resumed) {
@@ -118,9 +129,9 @@ public final class Coordinator {
     }
   }
 
-  private void abortUnaffordable() {
-    for (int left = Math.min(unaffordable.size(), MAX_ABORTS_IN_A_TICK); left > 0; left--) {
-      var attempt = unaffordable.remove().attempt;
+  private void abortAbandoned() {
+    for (int left = Math.min(abandoned.size(), MAX_ABORTS_IN_A_TICK); left > 0; left--) {
+      var attempt = abandoned.remove().attempt;
       var conflict =
           Conflict.newBuilder()
               .setShard(attempt.getParts(0).getShard())
@@ -139,9 +150,29 @@ public final class Coordinator {
    */
   public Append begin(Append append) {
     var id = AttemptId.newBuilder().setHome(home).setTerm(term).setCounter(++counter);
-    var named = append.toBuilder().setAttempt(id).build();
-    startPreparing(track(attemptOf(named), append.getEnding().getSerializedSize()), false);
+    var builder = append.toBuilder().setAttempt(id).clearFollows();
+    var predecessor = predecessorOf(append);
+    if (predecessor != null) {
+      builder.setAfter(predecessor.attempt.getId());
+    }
+    var named = builder.build();
+    var open = track(attemptOf(named), append.getEnding().getSerializedSize());
+    if (predecessor != null) {
+      open.predecessor = predecessor;
+      predecessor.follower = open;
+      router.monitor().chained();
+    }
+    if (append.getContender().getConflicts() > 0) {
+      followable.put(append.getContender().getWorkflow(), open);
+    }
+    startPreparing(open, false);
     return named;
+  }
+
+  /** Without one, the shards judge the attempt against the committed tuples, like any other. */
+  private @Nullable OpenCommit predecessorOf(Append append) {
+    var named = append.getFollows().isEmpty() ? null : followable.get(append.getFollows());
+    return named == null || named.follower != null || named.isAborted() ? null : named;
   }
 
   /**
@@ -153,11 +184,12 @@ public final class Coordinator {
   }
 
   public static Attempt attemptOf(Append append) {
-    return Attempt.newBuilder()
-        .setId(append.getAttempt())
-        .setContender(append.getContender())
-        .addAllParts(append.getPartsList())
-        .build();
+    var attempt =
+        Attempt.newBuilder()
+            .setId(append.getAttempt())
+            .setContender(append.getContender())
+            .addAllParts(append.getPartsList());
+    return (append.hasAfter() ? attempt.setAfter(append.getAfter()) : attempt).build();
   }
 
   /**
@@ -208,7 +240,7 @@ public final class Coordinator {
   }
 
   public void tick(long now) {
-    abortUnaffordable();
+    abortAbandoned();
     for (int left = Math.min(ticking.size(), MAX_PREPARES_IN_A_TICK); left > 0; left--) {
       var open = ticking.remove();
       if (open.prepare != null) {
@@ -273,6 +305,10 @@ public final class Coordinator {
       participant.sender.send(participant);
     }
     open.charge();
+    open.predecessor = null;
+    if (open.isAborted()) {
+      open.forEachFollower(PreparePhase::abandon);
+    }
   }
 
   private void onSettled(OpenCommit.Participant participant) {
@@ -283,6 +319,7 @@ public final class Coordinator {
     if (open.unsettledShards == 0) {
       var id = open.attempt.getId();
       openCommits.remove(id);
+      followable.remove(open.attempt.getContender().getWorkflow(), open);
       memory.add(-open.bytes);
       workflows.computeIfPresent(
           open.attempt.getContender().getWorkflow(), (_, n) -> n == 1 ? null : n - 1);

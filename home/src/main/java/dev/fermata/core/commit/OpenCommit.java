@@ -1,5 +1,7 @@
 package dev.fermata.core.commit;
 
+import java.util.function.Consumer;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Decision;
 import java.util.function.IntFunction;
@@ -47,6 +49,14 @@ final class OpenCommit {
   @Nullable Decision decision;
   int unsettledShards;
 
+  /** The position at which its commit has been proposed. The log may yet abort it. */
+  @Nullable Position position;
+
+  /** Its neighbours in a chain. The predecessor is dropped once this attempt is decided. */
+  @Nullable OpenCommit predecessor;
+
+  @Nullable OpenCommit follower;
+
   OpenCommit(Attempt attempt, int endingBytes, IntFunction<DecisionSender> senders) {
     this.attempt = attempt;
     unsettledShards = attempt.getPartsCount();
@@ -59,6 +69,21 @@ final class OpenCommit {
       participants[i] = new Participant(senders.apply(part.getShard()), part.getDeltasCount());
     }
     bytes = sum;
+  }
+
+  boolean hasPartOn(int shard) {
+    return attempt.getPartsList().stream().anyMatch(part -> part.getShard() == shard);
+  }
+
+  boolean isAborted() {
+    return decision != null && !decision.hasPosition();
+  }
+
+  /** Visits the prepare phases of the attempts that come after it in its chain, in order. */
+  void forEachFollower(Consumer<PreparePhase> action) {
+    for (var next = follower; next != null && next.prepare != null; next = next.follower) {
+      action.accept(next.prepare);
+    }
   }
 
   /** Shares its memory equally among the shards that it waits for, or else all of its own. */

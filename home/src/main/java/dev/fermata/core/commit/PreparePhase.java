@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The first phase of two-phase commit for one attempt: sends the prepares, collects the votes,
  * fetches a position, and yields the decision that the home should log.
  *
- * <p>Invariant: the decision is to commit only if every shard has granted its hold.
+ * <p>Invariant: the decision is to commit only if every shard has granted its hold. In a chain, it
+ * comes after the predecessor's, has a later position, and depends on that one's commit.
  */
 final class PreparePhase {
 
@@ -43,7 +44,11 @@ final class PreparePhase {
   /** The position that was fetched in parallel with the prepares, once it has arrived. */
   private @Nullable Position early;
 
-  private boolean fetchesEarly;
+  /** How many such positions are still on their way. */
+  private int positionsDue;
+
+  /** Whether it has asked for a position that needs no test. */
+  private boolean fetchesLate;
 
   /**
    * The highest timestamp cache entry in the votes, which the position must exceed. It is null if
@@ -88,7 +93,7 @@ final class PreparePhase {
     // Skip the early fetch while the control group has no leader, since requests for positions
     // cannot be cancelled and would pile up.
     if (unasked == 0 && !router.isLeaderless(Groups.CONTROL)) {
-      fetchesEarly = true;
+      positionsDue++;
       positions.nextBatched(this::onEarly);
     }
   }
@@ -108,6 +113,9 @@ final class PreparePhase {
             .setAttempt(attempt.getId())
             .setContender(attempt.getContender())
             .setPart(part);
+    if (open.predecessor != null && open.predecessor.hasPartOn(part.getShard())) {
+      prepare.setAfter(attempt.getAfter());
+    }
     var request = SpaceRequest.newBuilder().setPrepare(prepare);
     requests[index] = router.askSpace(part.getShard(), request, 0, vote -> onVote(index, vote));
     open.participants[index].awaited = true;
@@ -116,7 +124,8 @@ final class PreparePhase {
   }
 
   /**
-   * Aborts the attempt if it may have had holds for too long and one of its shards has no leader.
+   * Aborts the attempt if it may have had holds for too long, and one of its shards has no leader
+   * or its predecessor is still undecided.
    */
   void tick(long now) {
     if (over || !mayHold) {
@@ -131,6 +140,16 @@ final class PreparePhase {
           abort(i, Verdict.UNREACHABLE);
         }
       }
+      if (awaitsPredecessor()) {
+        abandon();
+      }
+    }
+  }
+
+  /** Aborts an attempt whose chain has broken, unless its decision is proposed already. */
+  void abandon() {
+    if (!over) {
+      abort(0, Verdict.UNREACHABLE);
     }
   }
 
@@ -165,47 +184,89 @@ final class PreparePhase {
             : null;
     if (votesDue == 0 && unasked > 0) {
       prepare();
-    } else if (votesDue == 0 && (early != null || !fetchesEarly)) {
-      takePosition();
+    } else {
+      takePositionIfReady();
     }
   }
 
   private void onEarly(Position position) {
-    early = position;
-    if (votesDue == 0 && !over) {
-      takePosition();
-    }
+    positionsDue--;
+    early = early == null ? position : SerialOrder.later(early, position);
+    takePositionIfReady();
   }
 
   /**
    * Chooses the position once all holds are granted. It must exceed that of every read served
-   * before those grants. So the early position is kept if it is above all shards' timestamp caches,
-   * and otherwise another is fetched.
+   * before those grants, and that of the predecessor. So the early position is kept if it is above
+   * all of those, and otherwise another is fetched.
    */
-  private void takePosition() {
-    if (early != null && latestAccess != null && SerialOrder.isBefore(latestAccess, early)) {
+  private void takePositionIfReady() {
+    if (over || fetchesLate || votesDue + unasked + positionsDue > 0 || awaitsPredecessor()) {
+      return;
+    }
+    if (early != null && isLateEnough(early)) {
       commit(early);
     } else {
+      fetchesLate = true;
       positions.next(this::commit);
+      open.forEachFollower(PreparePhase::fetchEarlyAgain);
     }
   }
 
-  private void commit(Position position) {
-    if (!over) {
-      invariant(
-          votesDue == 0 && unasked == 0,
-          "attempt %s commits without all of its holds",
-          attempt.getId());
-      stop();
-      onDecision.accept(Decide.newBuilder().setDecision(decision().setPosition(position)).build());
+  /** Otherwise each attempt of a chain would wait for a round trip of its own. */
+  private void fetchEarlyAgain() {
+    if (!over && positionsDue == 0) {
+      positionsDue++;
+      positions.next(this::onEarly);
     }
+  }
+
+  private boolean awaitsPredecessor() {
+    return open.predecessor != null && open.predecessor.position == null;
+  }
+
+  private boolean isLateEnough(Position position) {
+    var before = open.predecessor == null ? null : open.predecessor.position;
+    return latestAccess != null
+        && SerialOrder.isBefore(latestAccess, position)
+        && (before == null || SerialOrder.isBefore(before, position));
+  }
+
+  private void commit(Position position) {
+    if (over) {
+      return;
+    }
+    invariant(
+        votesDue == 0 && unasked == 0,
+        "attempt %s commits without all of its holds",
+        attempt.getId());
+    var predecessor = open.predecessor;
+    if (predecessor != null && predecessor.isAborted()) {
+      abandon();
+      return;
+    }
+    stop();
+    open.position = position;
+    var decide = Decide.newBuilder().setDecision(decision().setPosition(position));
+    // One that is known to have committed needs no condition, and the log may have forgotten it.
+    if (predecessor != null && predecessor.decision == null) {
+      decide.setIfCommitted(attempt.getAfter()).setConflict(conflict(0, Verdict.UNREACHABLE));
+    }
+    var follower = open.follower == null ? null : open.follower.prepare;
+    onDecision.accept(decide.build());
+    if (follower != null) {
+      follower.takePositionIfReady();
+    }
+  }
+
+  private Conflict.Builder conflict(int index, Verdict verdict) {
+    return Conflict.newBuilder().setShard(attempt.getParts(index).getShard()).setVerdict(verdict);
   }
 
   private void abort(int index, Verdict verdict) {
     invariant(!over, "attempt %s aborts after its conclusion", attempt.getId());
     stop();
-    var conflict =
-        Conflict.newBuilder().setShard(attempt.getParts(index).getShard()).setVerdict(verdict);
+    var conflict = conflict(index, verdict);
     onDecision.accept(Decide.newBuilder().setDecision(decision()).setConflict(conflict).build());
   }
 

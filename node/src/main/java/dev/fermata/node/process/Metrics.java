@@ -70,6 +70,7 @@ final class Metrics implements Monitor {
   private final Counter speculativeReads;
   private final Counter wrongSpeculativeReads;
   private final Counter combinedRequests;
+  private final Counter chainedAttempts;
   private final Map<NodeEvent, Counter> events = new EnumMap<>(NodeEvent.class);
   private final List<LongSupplier> counted = new ArrayList<>();
   private final Map<String, Counters> types = new ConcurrentHashMap<>();
@@ -112,6 +113,10 @@ final class Metrics implements Monitor {
     combinedRequests =
         Counter.builder("fermata.combined.requests")
             .description("Requests about a hot channel that were sent as one with others")
+            .register(registry);
+    chainedAttempts =
+        Counter.builder("fermata.chained.attempts")
+            .description("Attempts to commit that rested on what an open attempt had staged")
             .register(registry);
     wrongSpeculativeReads =
         Counter.builder("fermata.speculative.reads.wrong")
@@ -280,6 +285,11 @@ final class Metrics implements Monitor {
   @Override
   public void combined(int requests) {
     combinedRequests.increment(requests);
+  }
+
+  @Override
+  public void chained() {
+    chainedAttempts.increment();
   }
 
   @Override

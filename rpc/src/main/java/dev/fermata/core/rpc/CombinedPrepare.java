@@ -43,6 +43,7 @@ final class CombinedPrepare implements Combination {
   static boolean accepts(Prepare prepare) {
     var part = prepare.getPart();
     return prepare.getContender().getConflicts() == 0
+        && !prepare.hasAfter()
         && part.getClaimsCount() + part.getDeltasCount() <= MAX_ENTRIES_OF_A_MEMBER
         && prepare.getSerializedSize() <= MAX_BYTES
         && part.getClaimsList().stream().allMatch(claim -> followsFromATake(claim, part))

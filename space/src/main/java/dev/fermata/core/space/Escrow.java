@@ -19,7 +19,8 @@ import java.util.function.Consumer;
  * The holds on one channel, and the rule by which a new hold is granted. It follows the escrow
  * method (O'Neil, "The Escrow Transactional Method", 1986).
  *
- * <p>Invariant: the claims of every hold stay true, whichever of the <i>other</i> holds commit.
+ * <p>Invariant: the claims of every hold stay true, whichever of the <i>other</i> holds commit. For
+ * a hold in a chain, its predecessors always count as committed, and its followers never do.
  *
  * <p>There is a {@link PatternSums} for each pattern that is claimed and each tuple that is
  * changed, so a grant costs the same however many holds there are. Only the first claim of a
@@ -92,6 +93,23 @@ public final class Escrow {
     }
     verdict = worse(verdict, judgeRoom(channelPart));
     return verdict != Verdict.GRANTED || isTolerated(channelPart) ? verdict : Verdict.BUSY;
+  }
+
+  /** Judges a part that commits only after all the present holds, so it cannot harm their claims. */
+  Verdict judgeAfterAll(ChannelPart channelPart) {
+    for (var claim : channelPart.claims().entrySet()) {
+      var sums = sums(claim.getKey());
+      var possible = sums.possible(channels);
+      // The sums only say whether a hash may change.
+      var afterAll =
+          claim.getKey().hasUnlessHash()
+              ? possible
+              : Bounds.exactly(possible.min() + sums.swing().max());
+      if (!claim.getValue().includesAll(afterAll)) {
+        return judge(channelPart);
+      }
+    }
+    return judgeRoom(channelPart);
   }
 
   /**

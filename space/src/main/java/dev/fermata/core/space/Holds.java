@@ -1,5 +1,6 @@
 package dev.fermata.core.space;
 
+import java.util.HashSet;
 import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
@@ -154,6 +155,43 @@ public final class Holds {
       verdict = Escrow.worse(verdict, on(channelPart.channel()).judge(channelPart));
     }
     return verdict;
+  }
+
+  /**
+   * Judges a prepare. If all holds on a channel are those of its predecessors, its claims there
+   * need only be true once they have all committed, since it cannot commit otherwise.
+   */
+  Verdict judge(Prepare prepare, List<ChannelPart> channelParts) {
+    if (!prepare.hasAfter()) {
+      return judge(channelParts);
+    }
+    var predecessors = new HashSet<Long>();
+    for (var hold = predecessorOf(prepare); hold != null; hold = predecessorOf(hold.prepare())) {
+      predecessors.add(hold.number());
+    }
+    var verdict = Verdict.GRANTED;
+    for (var channelPart : channelParts) {
+      var escrow = on(channelPart.channel());
+      boolean followsAll = predecessors.containsAll(escrow.channelParts().keySet());
+      verdict =
+          Escrow.worse(
+              verdict, followsAll ? escrow.judgeAfterAll(channelPart) : escrow.judge(channelPart));
+    }
+    return verdict;
+  }
+
+  /** A combined hold, and one that is applied in slices, do not commit at one place in the log. */
+  private @Nullable Hold predecessorOf(Prepare prepare) {
+    var hold = prepare.hasAfter() ? get(prepare.getAfter()) : null;
+    return hold == null || hold.isCombined() || committing.containsKey(hold.attempt())
+        ? null
+        : hold;
+  }
+
+  /** Whether another hold names this one as its predecessor. */
+  boolean isFollowed(Hold hold) {
+    return of(hold.attempt().getHome()).holds.tailMap(hold.attempt(), false).values().stream()
+        .anyMatch(later -> later.prepare().getAfter().equals(hold.attempt()));
   }
 
   /** The range of counts that the pattern can have, depending on which holds commit. */

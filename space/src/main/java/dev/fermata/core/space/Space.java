@@ -166,7 +166,7 @@ public final class Space {
     }
     var channelParts = ChannelPart.of(prepare.getPart());
     var workflow = prepare.getContender().getWorkflow();
-    var verdict = Escrow.worse(holds.judge(channelParts), tickets.judge(workflow, channelParts));
+    var verdict = Escrow.worse(holds.judge(prepare, channelParts), tickets.judge(workflow, channelParts));
     if (verdict == Verdict.GRANTED) {
       holds.add(prepare, channelParts);
       observer.granted();
@@ -219,7 +219,10 @@ public final class Space {
 
   private void commit(Hold hold, Position position, int maxPuts, long shardTime) {
     tickets.committed(hold.prepare().getContender().getWorkflow(), hold.channelParts(), shardTime);
-    if (maxPuts > 0 && Holds.unconditionalPuts(hold.channelParts()) > maxPuts) {
+    // A follower's commit needs all of this one's puts, so they cannot wait for later slices.
+    if (maxPuts > 0
+        && Holds.unconditionalPuts(hold.channelParts()) > maxPuts
+        && !holds.isFollowed(hold)) {
       holds.beginCommit(hold, position);
       observer.committed(hold, position);
     } else {

@@ -1,5 +1,8 @@
 package dev.fermata.core.worker;
 
+import static java.util.Objects.requireNonNull;
+import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Find;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
@@ -34,12 +37,21 @@ final class ConflictRetry {
 
   private final Loop loop;
   private final Router router;
+  private final Chains chains;
   private Contender contender;
+
+  /** Set while it shares a turn with others. */
+  private @Nullable Chain chain;
+
+  /** False once it has shared a turn, and made an attempt that could not be part of the chain. */
+  private boolean fitsChains = true;
+
   private @Nullable Conflict conflict;
 
   /** By shard: its turns, and its place in a queue. */
   private final Map<Integer, Part> turns = new TreeMap<>();
 
+  private boolean hadOffer;
   private int failedChecks;
   private long tryBegan = NO_TRY;
   private long triedMillis;
@@ -47,7 +59,8 @@ final class ConflictRetry {
   private Runnable stopQueueing = () -> {};
   private Runnable stopRenewing = () -> {};
 
-  ConflictRetry(String workflow, Loop loop, Router router) {
+  ConflictRetry(String workflow, Loop loop, Router router, Chains chains) {
+    this.chains = chains;
     this.loop = loop;
     this.router = router;
     this.contender = Contender.newBuilder().setWorkflow(workflow).build();
@@ -80,6 +93,7 @@ final class ConflictRetry {
   Contender attempt(List<Part> parts, long wallMillis) {
     fixAge(wallMillis);
     endTry();
+    leaveChain();
     if (!turns.isEmpty()) {
       var used = new TreeMap<>(turns);
       used.keySet().retainAll(parts.stream().map(Part::getShard).toList());
@@ -90,6 +104,42 @@ final class ConflictRetry {
       }
     }
     return contender;
+  }
+
+  /** Adds an attempt that is about to be made to its chain. Returns whom it follows, or "". */
+  String follow(List<Part> parts) {
+    if (chain == null) {
+      return "";
+    }
+    fitsChains = chain.isReader(contender.getWorkflow());
+    return fitsChains ? chain.add(contender.getWorkflow(), parts) : "";
+  }
+
+  /** Whether these reads must wait for another workflow of its chain. */
+  boolean mustWaitToRead(List<Find> finds) {
+    return chain != null && !chain.tryToRead(contender.getWorkflow(), finds);
+  }
+
+  void awaitReading(Runnable then) {
+    requireNonNull(chain).awaitReading(contender.getWorkflow(), then);
+  }
+
+  /** What its predecessors have staged for this take, or null. Each turn has one such guess. */
+  @Nullable Found offer(Find find) {
+    if (chain == null || hadOffer || !chain.isReader(contender.getWorkflow())) {
+      return null;
+    }
+    var page = chain.offer(find);
+    hadOffer = page != null;
+    return page;
+  }
+
+  private void leaveChain() {
+    if (chain != null) {
+      chain.leave(contender.getWorkflow());
+      chain = null;
+      hadOffer = false;
+    }
   }
 
   void met(Conflict met) {
@@ -121,6 +171,7 @@ final class ConflictRetry {
     int conflicts = Math.max(contender.getConflicts() + 1, failedChecks);
     contender = contender.toBuilder().setConflicts(conflicts).build();
     endTry();
+    leaveChain();
     // With several busy shards, the first turn must outlast one lost try for each other one.
     long most = Math.max(loop.timings().commit().firstLongTurnMillis, MAX_TURN_GROWTH * turnMillis);
     turnMillis = Math.min(2 * triedMillis, most);
@@ -135,6 +186,7 @@ final class ConflictRetry {
     stopQueueing.run();
     stopQueueing = () -> {};
     stopRenewing.run();
+    leaveChain();
     giveUpTurns();
     failedChecks = 0;
     tryBegan = NO_TRY;
@@ -195,6 +247,9 @@ final class ConflictRetry {
     if (isSlow()) {
       ask.setTurnMillis(turnMillis);
     }
+    if (fitsChains) {
+      ask.setTeam(chains.teamOf(contender.getWorkflow()));
+    }
     var request =
         router.askSpace(
             part.getShard(),
@@ -205,6 +260,9 @@ final class ConflictRetry {
               if (response.getTurn().getGranted()) {
                 tryBegan = loop.millis();
                 renewFor(turnMillis);
+                if (response.getTurn().hasTeamTurn()) {
+                  chain = chains.join(response.getTurn().getTeamTurn(), contender.getWorkflow());
+                }
                 var stale = response.getTurn().getStaleList();
                 granted.accept(
                     part.getClaimsList().stream()

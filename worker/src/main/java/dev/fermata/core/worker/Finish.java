@@ -138,8 +138,9 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
   }
 
   private void attempt(Ending ending, List<Part> parts) {
+    var attempt = Append.newBuilder().setFollows(run.conflictRetry.follow(parts));
     var contender = run.conflictRetry.attempt(parts, worker.loop.wallMillis());
-    end(ending, Append.newBuilder().setContender(contender).addAllParts(parts));
+    end(ending, attempt.setContender(contender).addAllParts(parts));
   }
 
   /**

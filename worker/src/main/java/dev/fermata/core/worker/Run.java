@@ -138,7 +138,7 @@ final class Run {
     memory = new RunMemory(supervision);
     home = new HomeLink(id, worker);
     checker = new ClaimChecker(worker.snapshots, worker.router, worker.loop);
-    conflictRetry = new ConflictRetry(id, worker.loop, worker.router);
+    conflictRetry = new ConflictRetry(id, worker.loop, worker.router, worker.chains);
     spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
     wall = new Wall(this);
   }
@@ -361,8 +361,13 @@ final class Run {
               then(found -> found.ifPresentOrElse(give, retrial::leavePosition)));
       return;
     }
+    if (conflictRetry.mustWaitToRead(finds)) {
+      Consumer<Boolean> read = then(_ -> read(execution, finds, false));
+      conflictRetry.awaitReading(() -> read.accept(true));
+      return;
+    }
     retrial.readElsewhere();
-    var speculative = spaceReads.guess(find);
+    var speculative = spaceReads.guess(find, conflictRetry);
     if (speculative == null) {
       spaceReads.ask(finds, then(pages -> pages.forEach(page -> give(execution, page))));
     } else {

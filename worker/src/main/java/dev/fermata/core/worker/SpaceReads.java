@@ -39,6 +39,12 @@ final class SpaceReads {
   private final Map<Find, PendingRequest> pending = new LinkedHashMap<>(0);
   private int unanswered;
 
+  /**
+   * Whether it has taken a tuple that its {@link Chain} has staged. The program has seen a value
+   * then, so a wrong guess is reviewed like any false match.
+   */
+  private boolean hasUncheckedOffer;
+
   SpaceReads(Router router, SpeculativeReads speculativeReads) {
     this.router = router;
     this.speculativeReads = speculativeReads;
@@ -48,7 +54,12 @@ final class SpaceReads {
    * Returns a speculative result, or null if the shard must be asked. A shard without a leader is
    * always asked, or the commit would keep holds elsewhere while it waited for that shard.
    */
-  @Nullable Found guess(Find find) {
+  @Nullable Found guess(Find find, ConflictRetry retry) {
+    var staged = find.getLinearizable() ? null : retry.offer(find);
+    if (staged != null) {
+      hasUncheckedOffer = true;
+      return staged;
+    }
     boolean allowed =
         guessed.size() < MAX_SPECULATIVE_READS
             && !find.getLinearizable()
@@ -110,11 +121,12 @@ final class SpaceReads {
   }
 
   boolean hasUncheckedSpeculation() {
-    return !unproven.isEmpty();
+    return hasUncheckedOffer || !unproven.isEmpty();
   }
 
   void confirmed() {
     unproven.clear();
+    hasUncheckedOffer = false;
   }
 
   /**

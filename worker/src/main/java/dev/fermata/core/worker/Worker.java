@@ -44,6 +44,7 @@ public final class Worker {
   final Snapshots snapshots;
   final GrantGate grants;
   final SpeculativeReads speculativeReads;
+  final Chains chains;
   final LaneScheduler scheduler;
 
   private final Map<String, Run> runs = new HashMap<>();
@@ -84,6 +85,7 @@ public final class Worker {
     this.converter = converter;
     this.snapshots = snapshots;
     this.grants = grants;
+    this.chains = new Chains(loop, router);
     this.speculativeReads = new SpeculativeReads(speculateAfter);
     loop.every(loop.timings().workflow().workerTickMillis, this::tick);
   }

@@ -25,7 +25,8 @@ import java.util.stream.Collectors;
  * Plays the lines of a story against one shard. A line is {@code WHO VERB ARGUMENTS}, and each
  * answer is reported, under the asker's name, after the line that brought it about. A name's number
  * is its attempt and its age, so {@code w1} is older than {@code w2}; {@code w1.2} is its second
- * attempt. Parts are written as {@code take 2 stock {}, put 1 orders {"n":1}, claim 0..3 jobs *}.
+ * attempt. {@code w2 follow w1 PART} prepares in a chain, and {@code w2 queue-with 7 PART} names a
+ * team. Parts are written as {@code take 2 stock {}, put 1 orders {"n":1}, claim 0..3 jobs *}.
  */
 final class StoryRunner {
   private final SpaceHarness rig = new SpaceHarness(0, 1);
@@ -111,6 +112,13 @@ final class StoryRunner {
                   .setAttempt(attempt(who))
                   .setContender(contender)
                   .setPart(part(rest)));
+      case "follow" ->
+          request.setPrepare(
+              request(who, "prepare", afterFirstWord(rest)).getPrepare().toBuilder()
+                  .setAfter(attempt(words[0])));
+      case "queue-with" ->
+          request.setTurn(
+              turn.setTeam(Long.parseLong(words[0])).setPart(part(afterFirstWord(rest))));
       case "commit" -> request.setSettle(Messages.settle(attempt(who), position(rest)).getSettle());
       case "abort" -> request.setSettle(Messages.settle(attempt(who), null).getSettle());
       case "is-low-water" -> request.setSettle(Messages.lowWater(attempt(who)).getSettle());
@@ -126,7 +134,7 @@ final class StoryRunner {
           request.setCheck(
               Check.newBuilder()
                   .setPosition(position(words[0]))
-                  .addAllClaims(part(rest.substring(words[0].length() + 1)).getClaimsList()));
+                  .addAllClaims(part(afterFirstWord(rest)).getClaimsList()));
       case "read" ->
           request.setRead(
               Read.newBuilder()
@@ -138,6 +146,10 @@ final class StoryRunner {
                           .setEveryKey(words[1].endsWith("/*"))));
       default -> throw new IllegalArgumentException("a story has no verb " + verb);
     };
+  }
+
+  private static String afterFirstWord(String text) {
+    return text.substring(text.indexOf(' ') + 1);
   }
 
   private void report(String who, SpaceResponse response) {

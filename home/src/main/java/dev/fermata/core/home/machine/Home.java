@@ -593,7 +593,7 @@ public final class Home {
   }
 
   private HomeResponse decide(Decide decide) {
-    var attempt = attempts.decide(decide.getDecision());
+    var attempt = attempts.decide(decide);
     if (attempt == null) {
       return NOTHING;
     }

@@ -94,7 +94,7 @@ final class HomeRules {
   }
 
   private static void check(Append append, int shards) {
-    require(!append.hasAttempt(), "only a home's leader names an attempt");
+    require(!append.hasAttempt() && !append.hasAfter(), "only a home's leader names an attempt");
     require(append.getHeldCallsCount() == 0, "only a home's leader holds calls back");
     require(!(append.hasPaused() && append.hasEnding()), "it both pauses and ends");
     check(append.getProgress());

@@ -64,6 +64,12 @@ final class SpaceRules {
     if (prepare.getMembersCount() > 0) {
       checkMembers(prepare, shards);
     }
+    require(
+        !prepare.hasAfter()
+            || (prepare.getMembersCount() == 0
+                && prepare.getAfter().getHome() == prepare.getAttempt().getHome()
+                && AttemptIds.ORDER.compare(prepare.getAfter(), prepare.getAttempt()) < 0),
+        "a prepare cannot follow that attempt");
   }
 
   private static void checkMembers(Prepare prepare, int shards) {

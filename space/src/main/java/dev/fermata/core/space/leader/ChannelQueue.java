@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.schema.Contender;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contenders for one channel: those that wait, and those that have a turn.
  *
- * <p>Invariant: a contender is never delayed by a younger one. So the oldest contender proceeds on
- * every channel, and the queues cannot deadlock.
+ * <p>Invariant: a contender is never delayed by a younger one, unless that shares the turn of an
+ * older one. So the oldest contender proceeds on every channel, and the queues cannot deadlock.
  */
 final class ChannelQueue {
   private final NavigableMap<Contender, ChannelPart> waiting =
@@ -29,8 +30,15 @@ final class ChannelQueue {
   /** The copies of each tuple that shared turns have set aside. */
   private final Map<ByteString, Long> kept = new HashMap<>();
 
+  final Team team = new Team();
+
   boolean isEmpty() {
-    return waiting.isEmpty() && exclusive.isEmpty() && shared.isEmpty();
+    return waiting.isEmpty() && exclusive.isEmpty() && shared.isEmpty() && team.isEmpty();
+  }
+
+  /** Oldest first. */
+  Stream<Contender> waiters() {
+    return waiting.keySet().stream();
   }
 
   @Nullable Contender first() {
@@ -52,7 +60,7 @@ final class ChannelQueue {
   }
 
   boolean isBehindExclusive(Contender contender, ChannelPart channelPart) {
-    return isBehind(exclusive, contender, channelPart);
+    return isBehind(exclusive, contender, channelPart) || team.keepsBack(contender, channelPart);
   }
 
   boolean isBehindShared(Contender contender, ChannelPart channelPart) {
@@ -88,10 +96,11 @@ final class ChannelQueue {
         && oldest.getValue().mayClashWith(channelPart);
   }
 
-  private NavigableMap<Contender, ChannelPart> place(QueueEntry queueEntry) {
+  private Map<Contender, ChannelPart> place(QueueEntry queueEntry) {
     return switch (queueEntry.state) {
       case WAITING -> waiting;
       case EXCLUSIVE -> exclusive;
+      case IN_TEAM -> team.members;
       case SHARED -> shared;
       case ASIDE, HOLDING -> throw new Invariants.Broken("an entry in this state is in no queue");
     };

@@ -1,5 +1,7 @@
 package dev.fermata.core.space.leader;
 
+import java.util.stream.Stream;
+import dev.fermata.core.schema.TeamTurn;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.schema.ChannelId;
@@ -29,7 +31,7 @@ import java.util.function.Predicate;
  * head of a queue is examined. If its verdict is BUSY, it waits for holds to end. If it could be
  * granted, it gets a shared turn. If it is STALE, it is told to read again: at once if retrying is
  * unlikely to conflict, as when an item is sold out, and with an exclusive turn if others would
- * overtake it again, as on a counter.
+ * overtake it again, as on a counter. It shares that turn with its {@link Team}, if it has one.
  */
 final class ConflictQueue {
 
@@ -44,6 +46,9 @@ final class ConflictQueue {
    * that refused it.
    */
   private static final int CONFLICTS_FOR_KEEPING = 4;
+
+  /** How far down a queue the members of a team are looked for. */
+  private static final int MAX_WAITERS_SEARCHED = 8_192;
 
   private final Space space;
   private final DeadlineQueue deadlines;
@@ -91,11 +96,21 @@ final class ConflictQueue {
               deadlines.millis() + waitMillis,
               exclusiveMillis,
               reply);
+      queueEntry.team = mayJoinATeam(turn, contested) ? turn.getTeam() : 0;
       queueEntries.put(contender.getWorkflow(), queueEntry);
       enter(queueEntry, QueueEntry.State.WAITING, waitMillis);
       consider(queueEntry);
     }
     advance();
+  }
+
+  /** One that is slow or keeps failing gets a turn of its own, so that it cannot starve. */
+  private static boolean mayJoinATeam(Turn turn, List<ChannelPart> contested) {
+    return turn.getTurnMillis() == 0
+        && turn.getContender().getConflicts() < CONFLICTS_FOR_KEEPING
+        && contested.size() == 1
+        && contested.getFirst().takes()
+        && contested.getFirst().puts();
   }
 
   boolean isEmpty() {
@@ -122,6 +137,9 @@ final class ConflictQueue {
     var queueEntry = queueEntries.get(prepare.getContender().getWorkflow());
     if (queueEntry != null && queueEntry.hasTurn()) {
       if (verdict == Verdict.GRANTED) {
+        if (queueEntry.state == QueueEntry.State.IN_TEAM) {
+          queueOf(queueEntry).team.onGranted(deadlines.millis());
+        }
         move(queueEntry, QueueEntry.State.HOLDING, deadlines.timings().commit().maxQueueWaitMillis);
       } else {
         end(queueEntry);
@@ -193,10 +211,49 @@ final class ConflictQueue {
       waitForHolds(queueEntry);
     } else if (queueEntry.contested.stream()
         .noneMatch(channelPart -> mustWait(queueEntry, channelPart, exclusive))) {
-      queueEntry.wasExclusive = exclusive;
-      giveTurn(queueEntry);
-      queueEntry.grant(stalePatterns(queueEntry));
+      var team = exclusive ? teamOf(queueEntry) : List.of(queueEntry);
+      if (team.size() > 1) {
+        giveTurn(team);
+      } else {
+        queueEntry.wasExclusive = exclusive;
+        giveTurn(queueEntry);
+        queueEntry.grant(stalePatterns(queueEntry));
+      }
     }
+  }
+
+  /** The contender whose exclusive turn it is, and the waiters that may share it. */
+  private List<QueueEntry> teamOf(QueueEntry first) {
+    if (first.team == 0 || !queueOf(first).team.isEmpty()) {
+      return List.of(first);
+    }
+    var others =
+        queueOf(first)
+            .waiters()
+            .limit(MAX_WAITERS_SEARCHED)
+            .map(waiter -> requireNonNull(queueEntries.get(waiter.getWorkflow())))
+            .filter(other -> other.team == first.team && other != first && wouldBeOvertaken(other));
+    return Stream.concat(Stream.of(first), others.limit(queueOf(first).team.nextSize() - 1))
+        .toList();
+  }
+
+  private void giveTurn(List<QueueEntry> team) {
+    var first = team.getFirst();
+    var turn =
+        TeamTurn.newBuilder()
+            .setChannel(first.contested.getFirst().channel())
+            .setFirst(first.contender.getWorkflow())
+            .build();
+    queueOf(first).team.begin(first.contender, deadlines.millis());
+    for (var member : team) {
+      move(member, QueueEntry.State.IN_TEAM, member.exclusiveMillis);
+      member.grant(stalePatterns(member), turn);
+    }
+  }
+
+  /** The one queue of a contender that may be in a team. */
+  private ChannelQueue queueOf(QueueEntry queueEntry) {
+    return requireNonNull(channelQueues.get(queueEntry.contested.getFirst().channel()));
   }
 
   private void giveTurn(QueueEntry queueEntry) {
@@ -300,6 +357,10 @@ final class ConflictQueue {
           .computeIfAbsent(channelPart.channel(), _ -> new ChannelQueue())
           .enter(queueEntry, channelPart);
     }
+    setTimer(queueEntry, millis);
+  }
+
+  private void setTimer(QueueEntry queueEntry, long millis) {
     queueEntry.timer =
         deadlines.after(
             millis,
@@ -318,9 +379,16 @@ final class ConflictQueue {
     if (queueEntry.state == QueueEntry.State.ASIDE && leftMillis > 0) {
       move(queueEntry, QueueEntry.State.WAITING, leftMillis);
       consider(queueEntry);
+    } else if (queueEntry.state == QueueEntry.State.IN_TEAM && teamMillisLeft(queueEntry) > 0) {
+      setTimer(queueEntry, teamMillisLeft(queueEntry));
     } else {
       end(queueEntry);
     }
+  }
+
+  /** A team's turn begins anew whenever a member gets its hold. */
+  private long teamMillisLeft(QueueEntry member) {
+    return queueOf(member).team.progressedAtMillis() + member.exclusiveMillis - deadlines.millis();
   }
 
   private void leave(QueueEntry queueEntry) {

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.schema.TeamTurn;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
@@ -25,6 +26,8 @@ final class QueueEntry {
     SHARED,
     /** The contender must read again, so no younger contender may change its channels. */
     EXCLUSIVE,
+    /** The same, except that the others of its {@link Team} may. */
+    IN_TEAM,
     /** The contender's hold has been granted, so it needs no turn. */
     HOLDING
   }
@@ -40,6 +43,10 @@ final class QueueEntry {
   final Consumer<TurnOutcome> reply;
   State state = State.WAITING;
   boolean wasExclusive;
+
+  /** The number of the team that it may join, or 0. */
+  long team;
+
   Loop.Timer timer = () -> {};
 
   QueueEntry(
@@ -58,7 +65,7 @@ final class QueueEntry {
   }
 
   boolean hasTurn() {
-    return state == State.SHARED || state == State.EXCLUSIVE;
+    return state == State.SHARED || state == State.EXCLUSIVE || state == State.IN_TEAM;
   }
 
   boolean isUnanswered() {
@@ -68,7 +75,7 @@ final class QueueEntry {
   /** The parts in whose channels' queues the entry is, in its current state. */
   List<ChannelPart> queuedParts() {
     return switch (state) {
-      case WAITING, EXCLUSIVE -> contested;
+      case WAITING, EXCLUSIVE, IN_TEAM -> contested;
       case SHARED -> channelParts.stream().filter(ChannelPart::takes).toList();
       case ASIDE, HOLDING -> List.of();
     };
@@ -76,6 +83,11 @@ final class QueueEntry {
 
   void grant(List<Pattern> stale) {
     reply.accept(TurnOutcome.newBuilder().setGranted(true).addAllStale(stale).build());
+  }
+
+  void grant(List<Pattern> stale, TeamTurn turn) {
+    reply.accept(
+        TurnOutcome.newBuilder().setGranted(true).addAllStale(stale).setTeamTurn(turn).build());
   }
 
   void refuse() {

@@ -72,6 +72,7 @@ public final class SpaceLeader {
   private final Subscribers subscribers;
   private final InDoubtResolver inDoubtResolver;
   private final ConflictQueue conflictQueue;
+  private final ChainOrder chainOrder;
   private final LargeCommits largeCommits;
   private final TicketOffice ticketOffice;
   private final Deque<Release> releases = new ArrayDeque<>();
@@ -103,6 +104,7 @@ public final class SpaceLeader {
     this.subscribers = new Subscribers(watchers, deadlines, loop);
     this.inDoubtResolver = new InDoubtResolver(space.holds, deadlines, router, events);
     this.conflictQueue = new ConflictQueue(space, deadlines, inDoubtResolver::isStuck);
+    this.chainOrder = new ChainOrder(space, deadlines);
     this.largeCommits = new LargeCommits(space.holds, deadlines, scheduler.budgets(), host);
     this.ticketOffice =
         new TicketOffice(
@@ -120,6 +122,10 @@ public final class SpaceLeader {
                 request,
                 () -> answer(request, timeoutMillis, reply),
                 why -> reply.accept(refusal(request, why)));
+    if (request.getPrepare().hasAfter()) {
+      chainOrder.afterPredecessor(request.getPrepare(), serve);
+      return;
+    }
     if (request.getFind().hasSnapshot()) {
       // No claim will check this answer, so it must not come from a deposed leader.
       host.confirm(serve);
@@ -310,6 +316,7 @@ public final class SpaceLeader {
   private void prepare(Prepare prepare, Consumer<Verdict> reply) {
     Consumer<Verdict> judged =
         verdict -> {
+          chainOrder.onJudged(prepare);
           conflictQueue.judged(prepare, verdict);
           reply.accept(verdict);
         };
@@ -323,6 +330,7 @@ public final class SpaceLeader {
           loop.timings().commit().queueRefusedMillis, () -> reply.accept(Verdict.UNREACHABLE));
     } else if (conflictQueue.admits(prepare)) {
       host.propose(SpaceCommand.newBuilder().setPrepare(prepare).build(), judged);
+      chainOrder.onProposed(prepare);
     } else {
       judged.accept(Verdict.BUSY);
     }

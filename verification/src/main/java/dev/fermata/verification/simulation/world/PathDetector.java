@@ -45,6 +45,7 @@ final class PathDetector {
     when(
         command.getPrepare().getMembersCount() > 0 && verdict == Verdict.GRANTED,
         CoveragePoint.COMBINED_HOLD);
+    when(command.getPrepare().hasAfter() && verdict == Verdict.GRANTED, CoveragePoint.CHAINED_HOLD);
     when(
         command.hasPrepare() && verdict == Verdict.SETTLED, CoveragePoint.PREPARE_AFTER_SETTLEMENT);
   }
