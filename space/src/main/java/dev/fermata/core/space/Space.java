@@ -62,8 +62,8 @@ public final class Space {
     this(store, Channels.USUAL_CAPACITY);
   }
 
-  public Space(Store store, int cachedChannels) {
-    this.channels = new Channels(store, cachedChannels);
+  public Space(Store store, int channelCacheBytes) {
+    this.channels = new Channels(store, channelCacheBytes);
     this.holds = new Holds(store, channels);
     this.tickets =
         new Tickets(

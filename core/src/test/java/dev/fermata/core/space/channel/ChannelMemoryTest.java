@@ -93,6 +93,18 @@ class ChannelMemoryTest {
     assertThat(entriesOf(Tables.CHANNELS).size()).isGreaterThan(100);
   }
 
+  @Test
+  void tenThousandChannelsOfStockStayCachedAndAHundredThousandDoNot() {
+    var unit = ByteString.copyFromUtf8("{}");
+    for (int key = 0; key < 100_000; key++) {
+      channels.change(Limits.channel("stock", "k" + key), unit, 1, Position.getDefaultInstance());
+      if (key == 10_000) {
+        assertThat(entriesOf(Tables.CHANNELS)).isEmpty();
+      }
+    }
+    assertThat(entriesOf(Tables.CHANNELS).size()).isGreaterThan(80_000);
+  }
+
   private void fill(ChannelId channel) {
     for (int n = 0; n < 40; n++) {
       channels.change(channel, tuple(n), 1, Position.getDefaultInstance());

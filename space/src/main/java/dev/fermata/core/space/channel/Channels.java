@@ -31,27 +31,30 @@ import org.jspecify.annotations.Nullable;
  * continue, and must not call back into this object.
  */
 public final class Channels {
-  public static final int USUAL_CAPACITY = 4_096;
+  /** The bytes of heap that a shard's cached channels may take: about 14,000 of stock or money. */
+  public static final int USUAL_CAPACITY = 8 << 20;
 
-  /** The heap that the indexes and counters of a shard's cached channels may take. */
-  private static final long MAX_HEAP_BYTES = 8 << 20;
+  /** The heap of a cached channel, besides the text of its id and its contents. */
+  private static final int CHANNEL_BYTES = 384;
 
   /** The size of an index step whose command gives no size, as in older logs. */
   private static final int USUAL_STEP_TUPLES = 256;
 
   private static final class Channel {
     final ChannelId id;
+    final int ownBytes;
     Contents contents = new InlineContents(List.of());
     long total;
     long tickets;
     @Nullable ReservedRuns reservedRuns;
     boolean hasRecord;
 
-    /** The heap that its contents took when it was last weighed. */
+    /** The heap that it took when it was last weighed. */
     long heapBytes;
 
     Channel(ChannelId id) {
       this.id = id;
+      this.ownBytes = CHANNEL_BYTES + id.getName().length() + id.getKey().length();
     }
   }
 
@@ -65,7 +68,7 @@ public final class Channels {
   private long lastAge;
   private long savedAge;
 
-  /** Caches at most {@code capacity} channels. */
+  /** Caches {@code capacity} bytes of channels, besides the one in use. */
   public Channels(Store store, int capacity) {
     this.store = store;
     this.capacity = capacity;
@@ -312,8 +315,7 @@ public final class Channels {
         weigh(lastUsed);
       }
       lastUsed = channel;
-      while (cached.size() > 1
-          && (cached.size() > capacity || heapBytes - channel.heapBytes > MAX_HEAP_BYTES)) {
+      while (cached.size() > 1 && heapBytes - channel.heapBytes > capacity) {
         evict(cached.pollFirstEntry().getValue());
       }
     }
@@ -323,7 +325,7 @@ public final class Channels {
   private void weigh(Channel channel) {
     heapBytes -= channel.heapBytes;
     var runs = channel.reservedRuns;
-    channel.heapBytes = channel.contents.heapBytes() + (runs == null ? 0 : runs.heapBytes());
+    channel.heapBytes = channel.ownBytes + channel.contents.heapBytes() + (runs == null ? 0 : runs.heapBytes());
     heapBytes += channel.heapBytes;
   }
 

@@ -62,9 +62,7 @@ sealed interface Contents permits InlineContents, IndexedContents {
   void describeIn(StoredChannel.Builder record);
 
   /** Estimates the heap that this takes, beyond the little that every channel does. */
-  default long heapBytes() {
-    return 0;
-  }
+  long heapBytes();
 
   /**
    * Visits the matching tuples, oldest first. If the slice runs out, returns the age at which to

@@ -36,6 +36,7 @@ final class IndexedContents implements Contents {
   private static final int SMALL_TUPLE_BYTES = 1_024;
 
   private static final int MAX_TOO_WIDE = 16;
+  private static final int OBJECTS_BYTES = 768;
 
   private final Store store;
   private final Key tuples;
@@ -73,7 +74,7 @@ final class IndexedContents implements Contents {
 
   @Override
   public long heapBytes() {
-    return indexes.heapBytes() + counters.heapBytes();
+    return OBJECTS_BYTES + indexes.heapBytes() + counters.heapBytes();
   }
 
   @Override

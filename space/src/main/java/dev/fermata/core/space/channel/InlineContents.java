@@ -23,10 +23,15 @@ final class InlineContents implements Contents {
   private static final int MAX_TUPLES = 8;
   private static final int MAX_BYTES = 1_024;
 
+  /** The heap of a tuple's record, besides its JSON. */
+  private static final int RECORD_BYTES = 192;
+
   private final List<StoredTuple> oldestFirst;
+  private int bytes;
 
   InlineContents(List<StoredTuple> oldestFirst) {
     this.oldestFirst = new ArrayList<>(oldestFirst);
+    oldestFirst.forEach(stored -> bytes += stored.getTuple().size());
   }
 
   List<StoredTuple> all() {
@@ -34,11 +39,12 @@ final class InlineContents implements Contents {
   }
 
   boolean isOverLimit() {
-    int bytes = 0;
-    for (var stored : oldestFirst) {
-      bytes += stored.getTuple().size();
-    }
     return oldestFirst.size() > MAX_TUPLES || bytes > MAX_BYTES;
+  }
+
+  @Override
+  public long heapBytes() {
+    return (long) RECORD_BYTES * oldestFirst.size() + bytes;
   }
 
   @Override
@@ -59,8 +65,10 @@ final class InlineContents implements Contents {
         Contents.changed(at < 0 ? null : oldestFirst.get(at), tuple, change, position, newAge);
     if (at < 0) {
       oldestFirst.add(after);
+      bytes += tuple.size();
     } else if (after.getCount() == 0) {
       oldestFirst.remove(at);
+      bytes -= tuple.size();
     } else {
       oldestFirst.set(at, after);
     }
