@@ -119,7 +119,9 @@ final class Crashes {
   static boolean overload(ActiveFault active) {
     for (var loop : active.victim.loops()) {
       loop.setLagMillis(OVERLOADED_LAG_MILLIS);
+      loop.setWriteDelayMillis(OVERLOADED_LAG_MILLIS / 10);
       active.atEnd(() -> loop.setLagMillis(0));
+      active.atEnd(() -> loop.setWriteDelayMillis(0));
     }
     return active.victim.isUp();
   }
