@@ -225,12 +225,7 @@ public final class HomeLeader implements Home.Listener {
    * shard.
    */
   public Server guarding(Server next) {
-    Server noting =
-        (request, reply) ->
-            reopenedCalls.admit(
-                request.getHome().getAppend(), () -> appendNotes.serve(request, reply, next));
-    Server expecting = (request, reply) -> missing.serve(request, reply, noting);
-    return (request, reply) -> startGuard.serve(request, reply, expecting);
+    return new HomeGuards(startGuard, missing, reopenedCalls, appendNotes, next);
   }
 
   public void serve(HomeRequest request, Consumer<HomeResponse> reply) {
