@@ -1,5 +1,7 @@
 package dev.fermata.verification.membership;
 
+import dev.fermata.core.port.Logs;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.Admin;
@@ -81,6 +83,9 @@ final class Fleet {
   /** How the lanes of a node that starts from now on isolate programs. */
   Function<Loop, Isolation> isolation = _ -> Isolation.NONE;
 
+  /** Wraps the replicas of each lane that starts from now on. */
+  UnaryOperator<Logs> logs = UnaryOperator.identity();
+
   /** Which packets are lost, given their receiver. */
   BiPredicate<String, Packet> dropped = (_, _) -> false;
 
@@ -159,7 +164,7 @@ final class Fleet {
             network,
             Settings.of(machine.info, machine.seeds, LANES).withShard(shardSettings),
             machine.records,
-            loop -> replicasOf(machine, loop),
+            loop -> logs.apply(replicasOf(machine, loop)),
             loop -> (post, then) -> services.apply(loop).send(post, then),
             loop -> isolation.apply(loop));
     machine.running = true;
