@@ -17,7 +17,9 @@ class ConflictRetryTest {
   private static final int MAX_REFUSALS = 1000;
 
   private final SpaceHarness harness = new SpaceHarness(1, 1);
-  private final ConflictRetry retry = new ConflictRetry("w", harness.loop, harness.router, new Chains(harness.loop, harness.router));
+  private final ConflictRetry retry =
+      new ConflictRetry(
+          "w", harness.loop, harness.router, new Chains(harness.loop, harness.router));
   private int asked;
 
   @BeforeEach

@@ -1,12 +1,12 @@
 package dev.fermata.core.commit;
 
-import dev.fermata.core.schema.Decide;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
+import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.Decision;
 import dev.fermata.core.schema.Part;
 import java.nio.ByteBuffer;
@@ -52,8 +52,8 @@ public final class Attempts {
   }
 
   /**
-   * Like {@link #decide(Decision)}. The leader proposes a chain's commits together, but a cancel or a
-   * refused append may come first in the log, so the condition is judged here.
+   * Like {@link #decide(Decision)}. The leader proposes a chain's commits together, but a cancel or
+   * a refused append may come first in the log, so the condition is judged here.
    */
   public @Nullable Attempt decide(Decide proposed) {
     var decision = proposed.getDecision();

@@ -1,6 +1,5 @@
 package dev.fermata.core.commit;
 
-import org.jspecify.annotations.Nullable;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.core.admission.MemoryBudget;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator of two-phase commit, run by a home's leader for one term. Its decisions are in
@@ -34,9 +34,9 @@ import java.util.function.Consumer;
  * for an attempt that is in the log, and a shard that asks about any other attempt is told that it
  * aborted ("presumed abort").
  *
- * <p>Attempts may form a <i>chain</i>, in which each rests on the changes of the one before it. They
- * prepare side by side, and commit in order. An abort aborts the rest of the chain, and so does a
- * change of leader.
+ * <p>Attempts may form a <i>chain</i>, in which each rests on the changes of the one before it.
+ * They prepare side by side, and commit in order. An abort aborts the rest of the chain, and so
+ * does a change of leader.
  *
  * <p>Invariant: a shard is told to commit only after the home's log has applied that decision.
  */
@@ -114,7 +114,8 @@ public final class Coordinator {
     for (var attempt : attempts.all()) {
       if (attempt.getDecided()) {
         resumed.add(track(attempt, 0));
-      } else if (!attempt.hasAfter() && attempt.getPartsList().stream().allMatch(part -> hasRoomAt(part.getShard()))) {
+      } else if (!attempt.hasAfter()
+          && attempt.getPartsList().stream().allMatch(part -> hasRoomAt(part.getShard()))) {
         resumed.add(track(attempts.whole(attempt.getId()), 0));
       } else {
         abandoned.add(track(Attempts.outlineOf(attempt).build(), 0));

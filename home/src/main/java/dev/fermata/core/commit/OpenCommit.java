@@ -1,9 +1,9 @@
 package dev.fermata.core.commit;
 
-import java.util.function.Consumer;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.Decision;
+import dev.fermata.core.schema.Position;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

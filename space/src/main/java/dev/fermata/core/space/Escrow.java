@@ -95,7 +95,9 @@ public final class Escrow {
     return verdict != Verdict.GRANTED || isTolerated(channelPart) ? verdict : Verdict.BUSY;
   }
 
-  /** Judges a part that commits only after all the present holds, so it cannot harm their claims. */
+  /**
+   * Judges a part that commits only after all the present holds, so it cannot harm their claims.
+   */
   Verdict judgeAfterAll(ChannelPart channelPart) {
     for (var claim : channelPart.claims().entrySet()) {
       var sums = sums(claim.getKey());

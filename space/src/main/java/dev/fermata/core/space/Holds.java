@@ -1,6 +1,5 @@
 package dev.fermata.core.space;
 
-import java.util.HashSet;
 import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

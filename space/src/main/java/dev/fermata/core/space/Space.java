@@ -166,7 +166,8 @@ public final class Space {
     }
     var channelParts = ChannelPart.of(prepare.getPart());
     var workflow = prepare.getContender().getWorkflow();
-    var verdict = Escrow.worse(holds.judge(prepare, channelParts), tickets.judge(workflow, channelParts));
+    var verdict =
+        Escrow.worse(holds.judge(prepare, channelParts), tickets.judge(workflow, channelParts));
     if (verdict == Verdict.GRANTED) {
       holds.add(prepare, channelParts);
       observer.granted();

@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.ChannelId;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import dev.fermata.core.frontend.ClientService;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,13 +91,13 @@ class ChainedCommitsTest {
     fleet = Fleet.founded(seed, 3, SHARDS, 3);
     clients = new Clients(fleet);
     fleet.observer =
-        packet ->
-            chainedPrepares += packet.getRequest().getSpace().getPrepare().hasAfter() ? 1 : 0;
+        packet -> chainedPrepares += packet.getRequest().getSpace().getPrepare().hasAfter() ? 1 : 0;
     var jar = Program.pack(List.of(Numbers.class));
     Outcome<Admin.Deployed> deployed =
         fleet.await(then -> fleet.admin("n1").deploy(jar, Map.of("gate", "http://gate"), then));
     assertThat(deployed).isInstanceOf(Outcome.Done.class);
-    var first = "{\"put\":[{\"channel\":\"counter\",\"key\":\"k\",\"tuple\":%s}]}".formatted(number(0, ""));
+    var first =
+        "{\"put\":[{\"channel\":\"counter\",\"key\":\"k\",\"tuple\":%s}]}".formatted(number(0, ""));
     clients.<Status>await((service, then) -> service.transact("first", copyFromUtf8(first), then));
     gateOpensAt = fleet.scheduler.millis() + GATE_OPENS_AFTER_MILLIS;
     var passed = new CallTransport.Responded(200, copyFromUtf8("{}"));
@@ -119,11 +119,10 @@ class ChainedCommitsTest {
     }
   }
 
-  private static void read(
-      ClientService service,
-      Consumer<Outcome<Snapshots.Reading>> then) {
+  private static void read(ClientService service, Consumer<Outcome<Snapshots.Reading>> then) {
     var counter = Patterns.any(ChannelId.newBuilder().setName("counter").setKey("k").build());
-    var queries = List.of(Query.newBuilder().setPattern(counter).build(), Patterns.everyKeyOf("drawn"));
+    var queries =
+        List.of(Query.newBuilder().setPattern(counter).build(), Patterns.everyKeyOf("drawn"));
     service.read(queries, Snapshots.MAX_ROWS, null, then);
   }
 
@@ -144,7 +143,8 @@ class ChainedCommitsTest {
       int before =
           (int)
               commits.stream()
-                  .filter(it -> SerialOrder.isBefore(it.getEnding().getPosition(), reading.position()))
+                  .filter(
+                      it -> SerialOrder.isBefore(it.getEnding().getPosition(), reading.position()))
                   .count();
       assertThat(tuples(reading.results().getFirst())).containsExactly(numbers.get(before));
       if (reading.next() == null) {

@@ -1,6 +1,7 @@
 package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.rpc.Outcome;

@@ -1,7 +1,5 @@
 package dev.fermata.verification.membership;
 
-import dev.fermata.core.port.Logs;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.Admin;
@@ -10,6 +8,7 @@ import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.control.InitialView;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
@@ -39,6 +38,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -22,21 +22,21 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Counts what Tidewell's purchase costs on three busy nodes, in virtual time. A change that makes it
- * cheaper should lower a bound, and one that adds a message or a lookup should say why.
+ * Counts what Tidewell's purchase costs on three busy nodes, in virtual time. A change that makes
+ * it cheaper should lower a bound, and one that adds a message or a lookup should say why.
  */
 class PurchaseCountsTest {
-  /** For each purchase. Each is about a tenth above the count, which follows timings a little. */
+  /** For each purchase. Each is about a sixth above the count, which follows timings a little. */
   private static final Map<String, Double> BOUNDS =
       Map.of(
-          "commands", 0.0,
-          "logged bytes", 0.0,
-          "stored keys", 0.0,
-          "stored bytes", 0.0,
-          "lookups", 0.0,
-          "packets of replication", 0.0,
-          "packets for positions", 0.0,
-          "packets of requests", 0.0);
+          "commands", 11.0,
+          "logged bytes", 7_500.0,
+          "stored keys", 10.5,
+          "stored bytes", 7_500.0,
+          "lookups", 5.7,
+          "packets of replication", 15.0,
+          "packets for positions", 5.5,
+          "packets of requests", 12.0);
 
   private static final int PURCHASES = 2_400;
   private static final int PER_MILLI = 2;

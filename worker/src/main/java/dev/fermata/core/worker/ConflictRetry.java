@@ -1,8 +1,7 @@
 package dev.fermata.core.worker;
 
 import static java.util.Objects.requireNonNull;
-import dev.fermata.core.schema.Found;
-import dev.fermata.core.schema.Find;
+
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
@@ -10,6 +9,8 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Find;
+import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Turn;

@@ -325,7 +325,8 @@ public final class Channels {
   private void weigh(Channel channel) {
     heapBytes -= channel.heapBytes;
     var runs = channel.reservedRuns;
-    channel.heapBytes = channel.ownBytes + channel.contents.heapBytes() + (runs == null ? 0 : runs.heapBytes());
+    channel.heapBytes =
+        channel.ownBytes + channel.contents.heapBytes() + (runs == null ? 0 : runs.heapBytes());
     heapBytes += channel.heapBytes;
   }
 

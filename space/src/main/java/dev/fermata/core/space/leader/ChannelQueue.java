@@ -1,6 +1,5 @@
 package dev.fermata.core.space.leader;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.schema.Contender;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,12 @@
 package dev.fermata.core.space.leader;
 
-import java.util.stream.Stream;
-import dev.fermata.core.schema.TeamTurn;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.TeamTurn;
 import dev.fermata.core.schema.Turn;
 import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.schema.Verdict;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides when a workflow that has met a conflict should retry. This keeps the oldest workflow from

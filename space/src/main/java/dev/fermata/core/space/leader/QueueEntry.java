@@ -1,9 +1,9 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.schema.TeamTurn;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Contender;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.TeamTurn;
 import dev.fermata.core.schema.TurnOutcome;
 import dev.fermata.core.space.ChannelPart;
 import java.util.Comparator;
