@@ -51,6 +51,12 @@ public final class LanePinning {
   /** Lanes that wait less than this have little to gain. */
   private static final double NOTABLE_WAIT = 0.05;
 
+  /**
+   * Two busy lanes on one core wait longer than this, as those of two containers can be. They are
+   * freed even if they were pinned in a moment that was worse still.
+   */
+  private static final double MAX_PINNED_WAIT = 0.4;
+
   /** Cores that are idle less than this may have more work than they can do. */
   private static final double MIN_IDLE_SHARE = 0.02;
 
@@ -124,8 +130,8 @@ public final class LanePinning {
         }
       } else if (!machine.allowedCores().equals(allowed)) {
         unpin("the process has been given other cores");
-      } else if (wait >= unpinnedWait) {
-        unpin("they wait for them as long as before");
+      } else if (wait >= Math.min(unpinnedWait, MAX_PINNED_WAIT)) {
+        unpin("they have to wait for those too");
       } else {
         stayPinned(idleShare);
       }

@@ -110,6 +110,14 @@ class LanePinningTest {
   }
 
   @Test
+  void aLaneDoesNotStayOnABusyCoreBecauseItOnceWaitedLonger() {
+    machine.unpinnedWait = 3;
+    machine.pinnedWait = 0.8;
+    stayBusy(2);
+    assertUnpinned();
+  }
+
+  @Test
   void otherThreadsThatFillTheirCoreGetAllCoresForAWhile() {
     machine.idleShare = 0;
     stayBusy(LanePinning.FULL_PERIODS_BEFORE_SPILLING);
