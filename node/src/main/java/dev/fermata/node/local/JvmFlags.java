@@ -73,13 +73,21 @@ public final class JvmFlags {
       boolean roomy = cores / nodes >= 3 && heapBytes >= 2L << 30 && !sizesItsHeap;
       flags.addAll(roomy ? WITHOUT_PAUSES : WITH_SHORT_PAUSES);
       if (roomy) {
-        // A collection slows every lane, and with a smaller heap collections run back to back.
-        long megabytes = Math.clamp(Math.min(768L * cores / nodes, heapBytes >> 21), 1280, 3072);
-        flags.add("-XX:SoftMaxHeapSize=" + megabytes + "m");
+        flags.add("-XX:SoftMaxHeapSize=" + softHeapMebibytes(cores / nodes, heapBytes >> 20) + "m");
       }
     }
     flags.addAll(own);
     return flags;
+  }
+
+  /**
+   * How far a busy node lets its heap grow between collections. Each one slows every lane, and with
+   * less than the usual size they run back to back. Twice that size halves their cost, so a node
+   * takes it where that is at most a quarter of its heap.
+   */
+  static long softHeapMebibytes(int cores, long heapMebibytes) {
+    long usual = Math.clamp(Math.min(768L * cores, heapMebibytes / 2), 1280, 3072);
+    return Math.clamp(heapMebibytes / 4, usual, 2 * usual);
   }
 
   /** The container's limit, or else the machine's memory. */

@@ -91,10 +91,7 @@ public final class LanePinning {
   public static void start(
       List<LaneLoop> lanes, BooleanSupplier isBusy, Callable<Path> sharedFolder) {
     if (Libc.isLinux()) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("pinning")
-          .start(() -> run(lanes, isBusy, sharedFolder));
+      Thread.ofPlatform().daemon().name("pinning").start(() -> run(lanes, isBusy, sharedFolder));
     }
   }
 
