@@ -1,0 +1,47 @@
+# Pinned lanes
+
+**Problem.** Near the limit the p99 of an ack was 2.5 to 3.5 times its median, and the limit is set by the p99.
+
+## How we found it
+
+We timed every turn of six lanes on six cores, at a median wait of 22 ms. Half of the turns took under 0.25 ms, but turns of over 2 ms had a third to a half of the time. We expected saves there, and they were only 1 to 2%.
+The long turns were spread over every kind of task. And the lanes were *in* a turn for 75 to 87% of the time, while they *ran* for only 62 to 67%. So they were being preempted.
+
+`/proc/PID/task/TID/schedstat` confirmed it. With three lanes on four cores, and 30% of the cores idle, a lane waited for a core a quarter as long as it ran: behind the collector, a flush, the log's thread or another lane.
+An ack passes about sixteen turns, so most acks meet such a wait.
+
+## The options
+
+Two clusters of three lanes on four cores each, side by side, with 40 purchases in flight. The placements were dealt to them in turn, six windows each. The change is fitted over the windows, with a standard error of 2.5 points.
+
+| Placement | Lanes' wait, µs a purchase | A second | Fitted | p50 / p99 ms |
+| --- | --- | --- | --- | --- |
+| Left to the kernel | 548 | 1,003 | | 37 / 129 |
+| Background threads under `SCHED_IDLE` | 423 | 1,053 | +17% | 35 / 113 |
+| Lanes pinned | 308 | 1,073 | +11% | 32 / 121 |
+| Both | 144 | 1,106 | +25% | 32 / 80 |
+| **Lanes pinned, and all other threads kept off their cores** | **31** | **1,184** | **+28%** | **31 / 69** |
+
+**Wrong guess: that pinning is about warm caches.** Pinning alone, which earlier studies had tried, saves 2 to 5% of the CPU and leaves the tail. The gain is in keeping the others away.
+
+`SCHED_IDLE` lost for a second reason. A process without privileges cannot undo it, and on a crowded machine it would starve the collector, or a RocksDB thread that holds a lock.
+
+## When to pin
+
+Pinning is harmful on cores that others use, and a node cannot know whether they do. An option would be off where it matters, and a core chosen by the lane's number would put every node of a machine on the same few cores. So `LanePinning` measures, once a second.
+
+1. It pins only a busy node's lanes, and only if one of them waits more than 5% as long as it runs. On a large and idle machine they never do.
+2. It unpins them as soon as one waits as long as before, or 40%. The next trial comes four seconds later.
+3. Nodes that share `/dev/shm` claim cores through file locks, so they never collide, and they share the cores that nobody has claimed. A fifth of the cores always stays unclaimed.
+4. If those cores are full for two seconds, the other threads get all cores for four. A compiler or a copy is therefore never held to one core for long.
+
+A new thread inherits its parent's cores, so all threads are placed again in each period. The sandboxes' threads keep all cores, since a child process would keep their mask for good.
+
+Three real nodes of two lanes on eight cores, with 80 in flight, switched between the two states five times each:
+
+| | A second | p50 ms | p99 ms | CPU µs | Lanes' wait µs |
+| --- | --- | --- | --- | --- | --- |
+| Unpinned | 2,912; 3,183; 2,849; 3,265; 3,402 | 20 to 23 | 140; 64; 298; 102; 80 | 1,864 | 187 |
+| By the rule | 3,469; 3,639; 3,331; 3,371; 4,212 | 16 to 20 | 86; 56; 87; 49; 54 | 1,691 | 58 |
+
+The machine was busy with other work, and the driver had a single core.
