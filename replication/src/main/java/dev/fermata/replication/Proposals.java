@@ -1,6 +1,5 @@
 package dev.fermata.replication;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fermata.replication.schema.Entry;
 import java.util.ArrayDeque;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's commands that are not yet applied: those that wait, and the entries in flight. */
 final class Proposals<C extends MessageLite, R> {
-  record Proposal<C, R>(C command, ByteString encoded, Consumer<R> applied) {}
+  record Proposal<C, R>(C command, Consumer<R> applied) {}
 
   /** The commands of one entry, which was appended at the given time. */
   record Batch<C, R>(long index, List<Proposal<C, R>> proposals, long bytes, long sentAtMillis) {}
@@ -27,10 +26,8 @@ final class Proposals<C extends MessageLite, R> {
   private long bytes;
 
   void add(C command, Consumer<R> applied) {
-    // It is encoded now, while its parts are still in the processor's cache.
-    ByteString encoded = command.toByteString();
-    waiting.add(new Proposal<>(command, encoded, applied));
-    bytes += countedBytes(encoded);
+    waiting.add(new Proposal<>(command, applied));
+    bytes += countedBytes(command);
   }
 
   boolean hasWaiting() {
@@ -54,16 +51,16 @@ final class Proposals<C extends MessageLite, R> {
     while (!waiting.isEmpty() && batchBytes < maxBytes) {
       Proposal<C, R> proposal = waiting.remove();
       batch.add(proposal);
-      batchBytes += proposal.encoded().size();
-      counted += countedBytes(proposal.encoded());
-      entry.addCommands(proposal.encoded());
+      batchBytes += proposal.command().getSerializedSize();
+      counted += countedBytes(proposal.command());
+      entry.addCommands(proposal.command().toByteString());
     }
     inFlight.add(new Batch<>(index, batch, counted, nowMillis));
     return entry;
   }
 
-  private static int countedBytes(ByteString command) {
-    return Math.min(command.size(), MAX_COUNTED_BYTES);
+  private static int countedBytes(MessageLite command) {
+    return Math.min(command.getSerializedSize(), MAX_COUNTED_BYTES);
   }
 
   /** Null if the entry at this index holds no commands of this leader. */
