@@ -14,7 +14,9 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +38,12 @@ public final class HugePages {
 
   private static final Duration BETWEEN_PASSES = Duration.ofSeconds(5);
 
+  /**
+   * A range is asked for again only after this many passes, in case the kernel has refused it or
+   * has split it since. Each request costs about 20 µs and interrupts other cores.
+   */
+  private static final int PASSES_BETWEEN_REPEATS = 60;
+
   /** A line of /proc/self/maps for memory that is writable and belongs to no file on a disk. */
   private static final Pattern MEMORY =
       Pattern.compile("(\\w+)-(\\w+) rw-. \\S+ \\S+ \\d+ *(|\\[heap]|/memfd:java_heap.*)");
@@ -48,6 +56,9 @@ public final class HugePages {
   private final MethodHandle madvise =
       Libc.function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private final MemorySegment residence = Arena.ofAuto().allocate(PAGES_IN_A_HUGE_ONE);
+
+  private Set<Long> asked = Set.of();
+  private int passes;
 
   private HugePages() {}
 
@@ -72,10 +83,15 @@ public final class HugePages {
   }
 
   private void pass() throws Throwable {
+    Set<Long> askedBefore = passes++ % PASSES_BETWEEN_REPEATS == 0 ? Set.of() : asked;
+    asked = new HashSet<>();
     for (var range : ownRanges()) {
       for (long at = range.from; at < range.to; at += HUGE_BYTES) {
-        long began = System.nanoTime();
-        if (isInUse(at)) {
+        if (askedBefore.contains(at)) {
+          asked.add(at);
+        } else if (isInUse(at)) {
+          asked.add(at);
+          long began = System.nanoTime();
           // The range may have been unmapped since. The call never changes what memory holds.
           int _ = (int) madvise.invokeExact(at, HUGE_BYTES, MADV_COLLAPSE);
           // Threads that touch a range wait while it is copied, so they get as long to catch up.
