@@ -253,6 +253,11 @@ public final class Client implements AutoCloseable {
     block(async.replyFailure(token, status, answer));
   }
 
+  /** Begins to describe a {@link Worker} for a service that is deployed as {@code NAME=pull}. */
+  public Worker.Builder worker(String service) {
+    return new Worker.Builder(requests, service);
+  }
+
   /** The name of the namespace that this client acts in, which may follow from its token. */
   public String namespace() {
     return requests

@@ -125,6 +125,10 @@ final class Nodes implements AutoCloseable {
     return call.answer;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   @Override
   public void close() {
     closed = true;

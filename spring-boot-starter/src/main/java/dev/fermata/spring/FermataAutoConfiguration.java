@@ -6,7 +6,6 @@ import dev.fermata.client.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
-import javax.sql.DataSource;
 import org.apache.catalina.Valve;
 import org.slf4j.LoggerFactory;
 import org.springframework.aop.scope.ScopedObject;
@@ -18,6 +17,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.boot.web.server.WebServerFactory;
@@ -30,10 +30,13 @@ import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
-/** Makes the client's beans, and the servlet for an application that has services. */
+/**
+ * Makes the client's beans, and the servlet or the workers for an application that has services.
+ */
 @AutoConfiguration
 @EnableConfigurationProperties(FermataProperties.class)
 public final class FermataAutoConfiguration {
+  private static final String PULLS = "fermata.pull.enabled";
   private static final String ADD_VALVES = "addEngineValves";
   private static final int FIRST_JAVA_WITH_VIRTUAL_THREADS = 21;
 
@@ -65,20 +68,47 @@ public final class FermataAutoConfiguration {
     return client.async();
   }
 
+  @Bean
+  @ConditionalOnBean(annotation = FermataService.class)
+  @ConditionalOnProperty(name = PULLS, havingValue = "true")
+  PullingWorkers fermataWorkers(
+      Client client, ListableBeanFactory beans, FermataProperties properties) {
+    return new PullingWorkers(client, new Invoker(beans, properties), properties.pull());
+  }
+
+  /** Checks the participants that are made at the start. Each prepare checks its own again. */
+  @Bean
+  @ConditionalOnBean(annotation = FermataService.class)
+  SmartInitializingSingleton fermataAdviceCheck(ConfigurableListableBeanFactory beans) {
+    return () -> {
+      for (var handler : Operations.in(beans).values()) {
+        if (handler.step() == Operations.Step.PREPARE
+            && beans.containsSingleton(handler.beanName())
+            && !(handler.bean().get() instanceof ScopedObject)) {
+          var problem = AdviceCheck.problemOf(handler);
+          Operations.require(
+              problem.isEmpty(), handler.where(), "is a participant, but " + problem.orElse(""));
+        }
+      }
+    };
+  }
+
   /** Without this check, the services would be missing silently. */
   @Bean
   @ConditionalOnBean(annotation = FermataService.class)
+  @ConditionalOnProperty(name = PULLS, havingValue = "false", matchIfMissing = true)
   @ConditionalOnMissingClass("jakarta.servlet.Servlet")
   @SuppressWarnings("DoNotCallSuggester")
   Object fermataServicesNeedAServer(ListableBeanFactory beans) {
     throw new IllegalStateException(
-        "Workflows cannot call %s, since there is no servlet container. Add spring-boot-starter-web."
+        "Workflows cannot call %s, since there is no servlet container. Add spring-boot-starter-web, or set fermata.pull.enabled."
             .formatted(List.of(beans.getBeanNamesForAnnotation(FermataService.class))));
   }
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
   @ConditionalOnBean(annotation = FermataService.class)
+  @ConditionalOnProperty(name = PULLS, havingValue = "false", matchIfMissing = true)
   static class Services {
     @Bean
     ServletRegistrationBean<ServiceServlet> fermataServices(
@@ -88,39 +118,10 @@ public final class FermataAutoConfiguration {
         throw new IllegalArgumentException(
             "fermata.services.path must be like /fermata, not '" + settings.path() + "'.");
       }
-      var handlers = Operations.in(beans);
-      PreparedTransactions transactions = null;
-      var participants =
-          handlers.values().stream().filter(it -> it.step() == Operations.Step.PREPARE).toList();
-      if (!participants.isEmpty()) {
-        var source = beans.getBeanProvider(DataSource.class).getIfUnique();
-        if (source == null) {
-          throw new IllegalStateException(
-              "A @FermataParticipant needs spring-boot-starter-jdbc, and one primary DataSource.");
-        }
-        transactions =
-            new PreparedTransactions(participants, source, properties.participants(), beans);
-      }
-      var servlet = new ServiceServlet(handlers, settings, transactions);
+      var servlet = new ServiceServlet(new Invoker(beans, properties), settings);
       var registration = new ServletRegistrationBean<>(servlet, settings.path() + "/*");
       registration.setLoadOnStartup(0); // Only a servlet that was loaded is destroyed.
       return registration;
-    }
-
-    /** Checks the participants that are made at the start. Each prepare checks its own again. */
-    @Bean
-    SmartInitializingSingleton fermataAdviceCheck(ConfigurableListableBeanFactory beans) {
-      return () -> {
-        for (var handler : Operations.in(beans).values()) {
-          if (handler.step() == Operations.Step.PREPARE
-              && beans.containsSingleton(handler.beanName())
-              && !(handler.bean().get() instanceof ScopedObject)) {
-            var problem = AdviceCheck.problemOf(handler);
-            Operations.require(
-                problem.isEmpty(), handler.where(), "is a participant, but " + problem.orElse(""));
-          }
-        }
-      };
     }
 
     /**
@@ -153,6 +154,7 @@ public final class FermataAutoConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.apache.catalina.Valve")
   @ConditionalOnBean(annotation = FermataService.class)
+  @ConditionalOnProperty(name = PULLS, havingValue = "false", matchIfMissing = true)
   static class OnTomcat {
     @Bean
     WebServerFactoryCustomizer<WebServerFactory> fermataStoppingValve() {

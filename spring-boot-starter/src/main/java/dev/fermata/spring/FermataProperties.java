@@ -20,6 +20,7 @@ import org.springframework.util.unit.DataSize;
  *     containers those addresses may lead to another cluster. Turn it on where the application
  *     shares the nodes' network. See journal/java-stack.md
  * @param services how the application's services are served
+ * @param pull whether and how the application claims those calls instead
  * @param participants how its {@link FermataParticipant} methods use the database
  */
 @ConfigurationProperties("fermata")
@@ -31,7 +32,18 @@ public record FermataProperties(
     @DefaultValue("60s") Duration timeout,
     boolean useAdvertisedAddresses,
     @DefaultValue Services services,
+    @DefaultValue Pull pull,
     @DefaultValue Participants participants) {
+
+  /**
+   * The settings under {@code fermata.pull}.
+   *
+   * @param enabled the services are deployed as {@code NAME=pull}, and the web server has none
+   * @param concurrency how many calls of each service run at once
+   * @param lease how long after this process has died its calls go to another
+   */
+  public record Pull(
+      boolean enabled, @DefaultValue("16") int concurrency, @DefaultValue("30s") Duration lease) {}
 
   /**
    * The settings under {@code fermata.participants}.

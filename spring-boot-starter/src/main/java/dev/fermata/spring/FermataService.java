@@ -9,8 +9,9 @@ import org.springframework.stereotype.Component;
 
 /**
  * Marks a bean as an outside service that workflows can call. Its {@link FermataOperation} methods
- * are served by the application's web server, at {@code /fermata/SERVICE/OPERATION}. They are
- * called through the bean's proxy, so {@code @Transactional} and its like apply.
+ * are served by the application's web server, at {@code /fermata/SERVICE/OPERATION}, or by workers
+ * if {@code fermata.pull.enabled} is set. They are called through the bean's proxy, so
+ * {@code @Transactional} and its like apply.
  *
  * <pre>{@code
  * @FermataService(name = "accounts")

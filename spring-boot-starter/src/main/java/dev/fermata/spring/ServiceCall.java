@@ -1,5 +1,6 @@
 package dev.fermata.spring;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an operation may know of the call that it serves. Declare it as a parameter to get it. */
@@ -9,6 +10,7 @@ public final class ServiceCall {
   private final String namespace;
   private final String workflowId;
   private final String replyToken;
+  private final BooleanSupplier cancelled;
   private boolean deferred;
 
   /** Makes one by hand, for a test that calls an operation directly. */
@@ -18,7 +20,7 @@ public final class ServiceCall {
 
   /** The same for a call whose key is not its id, such as the notice of a cancellation. */
   public ServiceCall(String id, String idempotencyKey, String workflowId, String replyToken) {
-    this(id, idempotencyKey, null, workflowId, replyToken);
+    this(id, idempotencyKey, null, workflowId, replyToken, () -> false);
   }
 
   ServiceCall(
@@ -26,7 +28,9 @@ public final class ServiceCall {
       String idempotencyKey,
       @Nullable String namespace,
       String workflowId,
-      String replyToken) {
+      String replyToken,
+      BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     this.namespace = namespace == null ? "default" : namespace;
     this.id = id;
     this.idempotencyKey = idempotencyKey;
@@ -66,6 +70,11 @@ public final class ServiceCall {
   public String answerLater() {
     deferred = true;
     return replyToken;
+  }
+
+  /** Whether the call or its lease has ended, so a long job can stop. Only a pulled call knows. */
+  public boolean isCancelled() {
+    return cancelled.getAsBoolean();
   }
 
   boolean isDeferred() {

@@ -12,6 +12,7 @@ import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.LeaseRenewal;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.worker.calls.ReplyToken;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -42,20 +43,15 @@ public final class LeaseSender {
   /**
    * Ends a lease with a 202 or a failure, which counts as that response of a pushed call would. So
    * the call's policy decides whether it is offered again.
-   *
-   * @param retryAfter the value of that header, or empty
    */
   public void respond(
       String token,
       long lease,
       int status,
       ByteString body,
-      String retryAfter,
+      List<HttpHeader> headers,
       Consumer<Outcome<Receipt>> then) {
-    var said = Answer.newBuilder().setStatus(status).setBody(body);
-    if (!retryAfter.isEmpty()) {
-      said.addHeaders(HttpHeader.newBuilder().setName("retry-after").setValue(retryAfter));
-    }
+    var said = Answer.newBuilder().setStatus(status).setBody(body).addAllHeaders(headers);
     var input = Input.newBuilder().setLease(lease).setArrivedWallMillis(loop.arrivalWallMillis());
     send(
         token,

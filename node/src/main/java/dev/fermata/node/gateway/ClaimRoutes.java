@@ -71,6 +71,7 @@ final class ClaimRoutes {
     json.writeStringField("call", call.name());
     json.writeStringField("operation", intent.getOperation());
     json.writeStringField("workflow", Namespace.localName(call.workflow()));
+    json.writeStringField("namespace", Namespace.of(call.workflow()).name());
     json.writeStringField("key", call.key());
     json.writeBooleanField("once", intent.getKind() == Intent.Kind.ONCE);
     json.writeNumberField("attempt", intent.getRepeat().getAttempts() + 1);

@@ -17,7 +17,7 @@ final class ReplyBatch {
   static final int MAX_REPLIES = 1_000;
 
   private static final List<String> FIELDS =
-      List.of("token", "status", "body", "text", "lease", "retryAfter");
+      List.of("token", "status", "body", "text", "lease", "retryAfter", "busy");
 
   private final Exchange exchange;
   private final List<Outcome<Receipt>> outcomes;
@@ -56,8 +56,8 @@ final class ReplyBatch {
             ? ByteString.copyFromUtf8(entry.text("text"))
             : entry.has("body") || status == 200 ? entry.stored("body") : ByteString.EMPTY;
     int retryAfter = entry.count("retryAfter", 0, Integer.MAX_VALUE);
-    return new Reply(
-        entry.text("token"), status, body, "", lease, retryAfter == 0 ? "" : "" + retryAfter);
+    var headers = Reply.headersOf(retryAfter, entry.has("busy") && entry.flag("busy"));
+    return new Reply(entry.text("token"), status, body, "", lease, headers);
   }
 
   private void note(int index, Outcome<Receipt> outcome) {

@@ -48,7 +48,7 @@ record ReplyRoutes(ClientService clientService) {
       long lease = ClaimRoutes.parseLease(reply.lease());
       clientService
           .leases()
-          .respond(reply.token(), lease, reply.status(), reply.body(), reply.retryAfter(), then);
+          .respond(reply.token(), lease, reply.status(), reply.body(), reply.headers(), then);
     } else {
       clientService.reply(reply.token(), reply.status(), reply.body(), reply.charset(), then);
     }
@@ -73,9 +73,14 @@ record ReplyRoutes(ClientService clientService) {
     }
     var text = format == null ? null : wrappedText(exchange, charset);
     var body = text == null ? exchange.body() : ByteString.copyFromUtf8(text);
-    var retryAfter = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.RETRY_AFTER), "");
+    var retryAfter = Objects.requireNonNullElse(exchange.parameter("retryAfter"), "0");
+    if (!retryAfter.matches("[0-9]{1,9}")) {
+      throw new IllegalArgumentException("'retryAfter' must be a whole number of seconds.");
+    }
+    boolean busy = Parameters.flag("busy", exchange.parameter("busy"));
+    var headers = Reply.headersOf(Integer.parseInt(retryAfter), busy);
     post(
-        new Reply(exchange.subject(), status, body, text == null ? charset : "", lease, retryAfter),
+        new Reply(exchange.subject(), status, body, text == null ? charset : "", lease, headers),
         withReceipt(exchange));
   }
 

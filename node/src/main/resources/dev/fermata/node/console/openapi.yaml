@@ -290,9 +290,11 @@ paths:
         - name: lease
           in: query
           description: >
-            With the lease of a claimed call, a 202 or a failure counts as that response to a pushed call would, with its header
-            `Retry-After`. It ends the lease, and is 410 if the lease has ended already. Any other success needs no lease.
+            With the lease of a claimed call, a 202 or a failure counts as that response to a pushed call would.
+            It ends the lease, and is 410 if the lease has ended already. Any other success needs no lease.
           schema: { type: string }
+        - { name: retryAfter, in: query, description: 'With `lease`, the seconds until the next attempt.', schema: { type: integer, minimum: 0 } }
+        - { name: busy, in: query, description: 'With `lease`, what `Fermata-Busy` says in a response.', schema: { type: boolean } }
         - name: format
           in: query
           description: Without this, a success must be JSON, or be empty with the status 204. With it the body is text, or a JSON string of that text if its type is `application/json`.
@@ -356,13 +358,14 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [token, lease, call, operation, workflow, key, once, attempt, body]
+                      required: [token, lease, call, operation, workflow, namespace, key, once, attempt, body]
                       properties:
                         token: { type: string, description: For the answer and the heartbeats. }
                         lease: { type: string }
                         call: { type: string, description: A pushed call's `Fermata-Call`. }
                         operation: { type: string }
                         workflow: { type: string }
+                        namespace: { type: string }
                         key: { type: string, description: A pushed call's `Idempotency-Key`. }
                         once: { type: boolean, description: It is lost if its lease runs out. }
                         attempt: { type: integer, description: From 1. }
@@ -402,7 +405,8 @@ paths:
                       body: { description: The answer. }
                       text: { type: string, description: 'In place of `body`, an answer that is not JSON.' }
                       lease: { type: string, description: As for a single reply. }
-                      retryAfter: { type: integer, minimum: 1, description: 'With `lease`, the seconds until the next attempt.' }
+                      retryAfter: { type: integer, minimum: 1, description: Likewise. }
+                      busy: { type: boolean, description: Likewise. }
       responses:
         '200':
           description: One result for each reply, in their order.

@@ -11,6 +11,7 @@ import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
+import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
@@ -320,9 +321,11 @@ class PullTest {
 
   private void respond(LeasedCall call, int status, String retryAfter) {
     var leases = clients().leases();
+    var headers =
+        List.of(HttpHeader.newBuilder().setName("retry-after").setValue(retryAfter).build());
     this.<Receipt>done(
         then ->
-            leases.respond(call.token(), call.lease(), status, ByteString.EMPTY, retryAfter, then));
+            leases.respond(call.token(), call.lease(), status, ByteString.EMPTY, headers, then));
   }
 
   private Receipt answer(LeasedCall call, String text) {

@@ -150,7 +150,7 @@ final class PullingWorker {
         (lane, then) ->
             lane.clientService()
                 .leases()
-                .respond(call.token(), call.lease(), status, ByteString.EMPTY, "", then),
+                .respond(call.token(), call.lease(), status, ByteString.EMPTY, List.of(), then),
         _ -> next.run());
   }
 
