@@ -48,6 +48,17 @@ class ChaosIT {
   }
 
   @Test
+  void everyPromiseHoldsWithWorkersThatPull() throws Exception {
+    var report = Path.of("target", "chaos", "pulled");
+    start("--report=" + report, "--nodes=3", "--calls=pull", "--faults=kill,pause");
+    var output = chaos.inputReader().lines().collect(joining("\n"));
+    System.out.println(output);
+
+    assertThat(chaos.waitFor()).as(output).isZero();
+    assertThat(output).contains("every promise held");
+  }
+
+  @Test
   void anInterruptedRunLeavesNothingBehind() throws Exception {
     start("--nodes=3", "--faults=majority", "--rounds=100");
     assertThat(chaos.inputReader().lines().anyMatch(line -> line.contains("calm"))).isTrue();

@@ -22,6 +22,7 @@ public final class Scenarios implements Iterable<String> {
               entry("lost-coordinator", new LostCoordinator()),
               entry("large-shard", new LargeShard()),
               entry("sleepers", new Sleepers()),
+              entry("pulled-backlog", new PulledBacklog()),
               entry("mass-approval", new MassApproval()),
               entry("migration", new Migration()),
               entry("takeover", new Takeover()),

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** One stub service. It may be called on any event loop. */
 final class StubService {
@@ -27,6 +28,15 @@ final class StubService {
 
   /** A response that leaves no later than this after its time is not reported. */
   private static final long PUNCTUAL_MICROS = 100_000;
+
+  /** A request, pushed or pulled. */
+  record Asked(
+      String workflow,
+      String key,
+      String token,
+      JsonNode body,
+      long digest,
+      @Nullable Repeat repeat) {}
 
   private final Service service;
   private final HttpBehaviour httpBehaviour;
@@ -58,12 +68,7 @@ final class StubService {
 
   void serve(Request request, byte[] body, EventLoop loop) throws IOException {
     var now = behaviour;
-    var call = decide(request, body, now);
-    requestCounts.count(call);
-    stubListener.visited(call);
-    if (call.disposition() == Disposition.DEFERRED) {
-      defer(call, now);
-    }
+    var call = take(askedIn(request, body), now);
     if (call.respondedAt() == call.arrivedAt()) {
       respond(request, call, now, loop);
     } else {
@@ -72,24 +77,47 @@ final class StubService {
     }
   }
 
-  private ReceivedCall decide(Request request, byte[] body, Behaviour now) throws IOException {
-    long arrivedAt = Clock.LOCAL.now();
-    var repeatHeader = request.header(REPEAT);
-    var repeat =
-        repeatHeader == null
+  Behaviour behaviour() {
+    return behaviour;
+  }
+
+  /** Decides what becomes of a call, and records that. The caller sends the response. */
+  ReceivedCall take(Asked asked, Behaviour now) {
+    var call = decide(asked, now);
+    requestCounts.count(call);
+    stubListener.visited(call);
+    if (call.disposition() == Disposition.DEFERRED) {
+      defer(call, now);
+    }
+    return call;
+  }
+
+  private static Asked askedIn(Request request, byte[] body) throws IOException {
+    var repeat = request.header(REPEAT);
+    return new Asked(
+        header(request, WORKFLOW),
+        header(request, KEY),
+        header(request, TOKEN),
+        JSON.readTree(body),
+        RequestCounts.digest(body),
+        repeat == null
             ? null
-            : Repeat.parse(repeatHeader, arrivedAt, System.currentTimeMillis());
-    var asked = JSON.readTree(body);
+            : Repeat.parse(repeat, Clock.LOCAL.now(), System.currentTimeMillis()));
+  }
+
+  private ReceivedCall decide(Asked call, Behaviour now) {
+    long arrivedAt = Clock.LOCAL.now();
+    var asked = call.body();
     var subject = asked.path(service == Service.AUDITOR ? "round" : "supplier").asText();
     var disposition = disposition(subject, now);
     long value = service == Service.SUPPLIER ? price(asked) : happens(now.denialRate()) ? 0 : 1;
     return new ReceivedCall(
         service,
-        header(request, WORKFLOW),
+        call.workflow(),
         subject,
-        header(request, KEY),
-        header(request, TOKEN),
-        RequestCounts.digest(body),
+        call.key(),
+        call.token(),
+        call.digest(),
         arrivedAt,
         disposition == Disposition.DEFERRED ? arrivedAt : arrivedAt + now.latencyMillis() * 1000,
         disposition,
@@ -97,7 +125,7 @@ final class StubService {
             ? asked.path("digest").asText()
             : Long.toString(refs.incrementAndGet(), Character.MAX_RADIX),
         disposition == Disposition.THROTTLED ? 1_000L * HttpBehaviour.RETRY_AFTER_SECONDS : value,
-        repeat);
+        call.repeat());
   }
 
   private Disposition disposition(String subject, Behaviour now) {

@@ -22,8 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All four services behind one port, over HTTP/1.1 and HTTP/2. They are steered by this class's
@@ -49,6 +51,7 @@ public final class Stubs implements AutoCloseable {
   private final String host;
   private final int loops;
   private volatile int port;
+  private volatile @Nullable StubWorkers workers;
 
   private Stubs(
       String host,
@@ -121,6 +124,16 @@ public final class Stubs implements AutoCloseable {
 
   public URI url() {
     return URI.create("http://" + host + ":" + port);
+  }
+
+  /** From now on, claims the calls of all four services. They must be deployed as pulled. */
+  public void pullFrom(List<URI> nodes, NodeAccess access) {
+    var started =
+        new StubWorkers(new AnyNode(vertx, loops, nodes, ApiPaths.FERMATA, access), stubListener);
+    workers = started;
+    for (var service : Service.values()) {
+      started.serve(service, Objects.requireNonNull(stubServices.get(path(service))));
+    }
   }
 
   /** Posts each answer to the node that leads its home, and not to any node. */
@@ -199,6 +212,7 @@ public final class Stubs implements AutoCloseable {
 
   @Override
   public void close() {
+    Optional.ofNullable(workers).ifPresent(StubWorkers::close);
     callbacks.close();
     vertx.close().await();
   }

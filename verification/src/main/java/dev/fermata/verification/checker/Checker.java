@@ -140,6 +140,10 @@ public final class Checker {
         ended.violates(Rule.ONE_OUTCOME, "%s changed to %s", ended.outcome(), later);
       }
     }
+    var leases = new LeaseBook(evidence -> ended.violates(Rule.ONE_LEASE, "%s", evidence));
+    for (var it : story.leases()) {
+      leases.leased(it.key(), it.id(), false, it.until() - it.from(), it.from(), it.from());
+    }
     return judge(ended, submission, story.cancelledBy(ended.outcome().seenAt()));
   }
 

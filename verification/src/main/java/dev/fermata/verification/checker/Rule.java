@@ -17,6 +17,8 @@ public enum Rule {
    * unchanged, and never once it was recorded.
    */
   FETCHED_ONCE,
+  /** No pulled call has two leases at once. */
+  ONE_LEASE,
   /**
    * Unless an operator has waived them, all of a workflow's deeds are those of one run, and the run
    * that commits has made them all, in an order that really happened.

@@ -66,7 +66,10 @@ public final class RigOptions {
   @Option(names = "--stubs-host", description = "This machine's address, as those nodes reach it.")
   String stubsHost = "127.0.0.1";
 
-  @Option(names = "--calls", description = "How nodes call the stubs: h2c, or http for HTTP/1.1.")
+  @Option(
+      names = "--calls",
+      description =
+          "How nodes call the stubs: h2c, or http for HTTP/1.1. With pull, the stubs claim their calls.")
   String callScheme = "h2c";
 
   /** Pins this process, if that was asked for, and says where to run the rest. */

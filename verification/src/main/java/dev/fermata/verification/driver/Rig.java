@@ -2,6 +2,7 @@ package dev.fermata.verification.driver;
 
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
+import dev.fermata.core.service.PulledServices;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Role;
@@ -196,9 +197,12 @@ public final class Rig implements AutoCloseable {
 
   private void deploy(byte[] jar, String scheme) {
     try (var client = Client.of(urls.stream().map(URI::toString).toList(), credentials)) {
-      client
-          .admin()
-          .deploy(jar, Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority())));
+      var services = Stubs.services(URI.create(scheme + "://" + stubs.url().getAuthority()));
+      services.replaceAll((_, url) -> scheme.equals(PulledServices.ADDRESS) ? scheme : url);
+      client.admin().deploy(jar, services);
+    }
+    if (scheme.equals(PulledServices.ADDRESS)) {
+      stubs.pullFrom(urls, new NodeAccess(credentials.authority(), credentials.token()));
     }
   }
 

@@ -15,7 +15,8 @@ import java.util.function.UnaryOperator;
  * @param plan the cluster to start in a given folder
  * @param existing the nodes of a cluster to use, and not start one
  * @param stubsHost this machine's address, as the nodes reach it
- * @param callScheme how the nodes call the stubs: "h2c", or "http" for HTTP/1.1
+ * @param callScheme how the nodes call the stubs: "h2c", or "http" for HTTP/1.1. With "pull", the
+ *     stubs claim their calls
  * @param loops the event loops of the driver, and those of the stubs
  */
 public record Setup(

@@ -1,5 +1,6 @@
 package dev.fermata.verification.driver;
 
+import dev.fermata.stubs.Clock;
 import dev.fermata.stubs.ReceivedCall;
 import dev.fermata.stubs.StubListener;
 import dev.fermata.verification.history.Event;
@@ -32,6 +33,11 @@ public record StubRecorder(Consumer<Event> history) implements StubListener {
   @Override
   public void respondedLate(ReceivedCall call, long leftAt) {
     history.accept(new Event.LateResponse(call.workflow(), call.key(), call.arrivedAt(), leftAt));
+  }
+
+  @Override
+  public void leased(ReceivedCall call, String lease, long until) {
+    history.accept(new Event.Lease(call.workflow(), call.key(), lease, Clock.LOCAL.now(), until));
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.ChangePage.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.LateResponse.class),
+  @JsonSubTypes.Type(Event.Lease.class),
   @JsonSubTypes.Type(Event.Reply.class),
   @JsonSubTypes.Type(Event.Message.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -149,6 +150,10 @@ public sealed interface Event {
 
   /** A busy service's response to the {@link Call} with this key and arrival left only later. */
   record LateResponse(String workflow, String key, long arrivedAt, long leftAt)
+      implements OfWorkflow {}
+
+  /** A worker's lease on the {@link Call} with this key was surely in force during this span. */
+  record Lease(String workflow, String key, String id, long from, long until)
       implements OfWorkflow {}
 
   /** What a service did with a request. */

@@ -61,6 +61,10 @@ public final class WorkflowHistory {
     return all(Event.LateResponse.class, Event.LateResponse::leftAt);
   }
 
+  public List<Event.Lease> leases() {
+    return all(Event.Lease.class, Event.Lease::from);
+  }
+
   public List<Event.Waiver> waivers() {
     return all(Event.Waiver.class, Event.Waiver::beganAt);
   }

@@ -226,6 +226,21 @@ class CheckerTest {
   }
 
   @Test
+  void twoLeasesOfOneCallAtOnce() {
+    assertBroken(
+        Rule.ONE_LEASE,
+        new Event.Lease("po-1", "check/", "first", 110, 150),
+        new Event.Lease("po-1", "check/", "second", 140, 180));
+  }
+
+  @Test
+  void aLeaseMayFollowAnother() {
+    assertSound(
+        new Event.Lease("po-1", "check/", "first", 110, 150),
+        new Event.Lease("po-1", "check/", "second", 150, 190));
+  }
+
+  @Test
   void aServiceThatHadNotYetRespondedWasSilent() {
     assertSound(
         new LateResponse("po-1", "check/", 110, 200),
