@@ -1,0 +1,31 @@
+"""Start Fermata workflows, read their tuples, and serve their calls. Begin with `Client`."""
+
+from ._asgi import asgi_app
+from ._client import Client
+from ._errors import AttemptFailedError, RefusedError, UnknownOutcomeError, WorkflowAbortedError
+from ._json import from_json, to_json
+from ._service import Call, Service
+from ._types import Change, ChangePage, Put, Query, Row, Snapshot, Status, Take
+from ._worker import Worker
+
+__all__ = [
+    "AttemptFailedError",
+    "Call",
+    "Change",
+    "ChangePage",
+    "Client",
+    "Put",
+    "Query",
+    "RefusedError",
+    "Row",
+    "Service",
+    "Snapshot",
+    "Status",
+    "Take",
+    "UnknownOutcomeError",
+    "Worker",
+    "WorkflowAbortedError",
+    "asgi_app",
+    "from_json",
+    "to_json",
+]

@@ -1,0 +1,81 @@
+"""The documents of the HTTP API. They are plain dictionaries, so a field that is not listed here is still there."""
+
+from typing import Any, Literal, NotRequired, TypedDict
+
+Object = dict[str, Any]
+
+
+class Paused(TypedDict):
+    reason: str
+    detail: str
+
+
+class AfterCommit(TypedDict):
+    pending: int
+    failed: int
+
+
+class Status(TypedDict):
+    """How a workflow or a transaction stands. The states `committed` and `aborted` never change."""
+
+    id: str
+    state: Literal["running", "committed", "aborted"]
+    position: str | None
+    result: Any
+    reason: str | None
+    paused: NotRequired[Paused]
+    progress: NotRequired[Object]
+    labels: NotRequired[dict[str, list[str]]]
+    afterCommit: NotRequired[AfterCommit]
+
+
+class Query(TypedDict):
+    """Without a key it means every key of the channel, and without a match every tuple."""
+
+    channel: str
+    key: NotRequired[str]
+    match: NotRequired[Object]
+    namespace: NotRequired[str]
+
+
+class Take(TypedDict):
+    channel: str
+    key: str
+    match: Object
+    count: NotRequired[int]
+    namespace: NotRequired[str]
+
+
+class Put(TypedDict):
+    channel: str
+    key: str
+    tuple: Object
+    count: NotRequired[int]
+    namespace: NotRequired[str]
+
+
+class Row(TypedDict):
+    key: str
+    tuple: Object
+    count: int
+
+
+class Snapshot(TypedDict):
+    """What the queries match at one position, with a list of rows for each query."""
+
+    position: str
+    results: list[list[Row]]
+
+
+class Change(Row):
+    """A take has a negative count."""
+
+    position: str
+    workflow: str
+
+
+class ChangePage(TypedDict):
+    """Store `next` with what you make of the page, and go on from it after a restart."""
+
+    changes: list[Change]
+    next: str
