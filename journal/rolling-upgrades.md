@@ -19,7 +19,7 @@ Any replica could lead and any node could run any workflow, so old code would ha
 4. Any replica campaigns. One that wins and may not lead commits its log, and hands over.
 5. A workflow runs only on its home's release (`ReleaseFilter`, `WorkerPool`).
 6. States converge by `Lineage`, after the raise.
-7. A backup waits once a shard is ahead of the view, and a split waits while its child is behind its parent. A cut names the latest format of its shards.
+7. A split waits while its child is behind its parent. A backup and a cut name the latest format of their shards.
 
 ## What changed on the way
 
@@ -35,6 +35,8 @@ The old build treats that state as bytes that it cannot read, and copies the lea
 **The balancer must know the rule.** The first version left preferred leaders as they were, and let the log refuse the handovers. No cluster then ever came to rest, and the leads that could move were not spread. A group's preferred leader now runs the release of most of its voters.
 
 **A refused append still goes through the log.** An old worker's append may have been applied by the old leader, with its answer lost. The calls that it was given are that worker's alone to send, so a plain refusal would have stranded them until their timeouts. The filter logs an empty append with the same nonce.
+
+**Backups do not wait.** At first a shard that was ahead of the view refused its image, as designed. Three of 90 seeds then never got their backup: a node was lost for good in the middle of the upgrade, so the view never went on. That is just when one wants a backup, so each image now names its format.
 
 **`OldAnswerLimit` went by the current encoding.** The next rise of that number would have given today's logged answers other results. It now names the encoding at which it ended.
 

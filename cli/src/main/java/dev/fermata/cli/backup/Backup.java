@@ -107,8 +107,9 @@ public final class Backup {
     if (later.getDeployedIn() != manifest.getDeployedIn()) {
       throw new IllegalStateException("A program was deployed just then. Take the backup again.");
     }
-    // A tail may have commands of a format that was switched on before its seal.
-    return manifest.toBuilder().setFormat(later.getFormat()).build();
+    // During an upgrade, some shards are ahead of the cluster.
+    var formats = images.values().stream().mapToInt(BackupResponse::getFormat);
+    return manifest.toBuilder().setFormat(formats.reduce(later.getFormat(), Math::max)).build();
   }
 
   private Manifest describe() {

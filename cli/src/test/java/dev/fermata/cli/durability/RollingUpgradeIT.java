@@ -3,7 +3,9 @@ package dev.fermata.cli.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.cli.backup.Backup;
 import dev.fermata.cli.text.ClusterText;
+import dev.fermata.client.Client;
 import dev.fermata.core.port.Formats;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.verification.driver.Await;
@@ -58,6 +60,7 @@ class RollingUpgradeIT {
       upgraded.add("n2");
       start("n2");
       awaitStatus("leads 5 of 5 groups", "The only way back is a backup", "Next: restart n3");
+      assertThat(formatOfABackup()).isEqualTo(NextRelease.FORMAT);
       tradeWithout("n1"); // The old release only stores the log.
       start("n1");
 
@@ -101,6 +104,12 @@ class RollingUpgradeIT {
     next.start(cluster, node, upgraded.contains(node));
     var url = cluster.member(node).http();
     Await.require(node + " to be ready", () -> RollingRestartIT.isReady(url));
+  }
+
+  private int formatOfABackup() throws IOException {
+    try (var client = Client.of(cluster.urls(), shop.rig.credentials())) {
+      return Backup.take(client, scratch.resolve("mixed.backup"), _ -> {}).getFormat();
+    }
   }
 
   private void awaitStatus(String... parts) {

@@ -1,6 +1,5 @@
 package dev.fermata.core.shard;
 
-import dev.fermata.core.backup.Backups;
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.rpc.Server;
@@ -26,27 +25,21 @@ record ReleaseFilter(Router router, Server next) implements Server {
   public void serve(Request request, Consumer<Response> reply) {
     if (request.hasHome()) {
       serveHome(request, reply);
-    } else if (request.getBackup().hasOpen() && isAheadOfTheCluster()) {
-      var why = "an upgrade is under way. Take the backup when it has finished";
-      reply.accept(Response.newBuilder().setBackup(Backups.refusal(why)).build());
-    } else if (request.getInspect().hasExtract()) {
+    } else if (request.getBackup().hasOpen() || request.getInspect().hasExtract()) {
       next.serve(request, response -> reply.accept(withFormat(response)));
     } else {
       next.serve(request, reply);
     }
   }
 
-  /** A backup names the cluster's format, which must be enough to restore every shard. */
-  private boolean isAheadOfTheCluster() {
-    return router.format() > Formats.named(router.view().getRequiredFormat());
-  }
-
+  /** An image or a history says which release can read it. */
   private Response withFormat(Response response) {
-    if (!response.hasInspect()) {
-      return response;
-    }
     var named = response.toBuilder();
-    named.getInspectBuilder().getExtractedBuilder().setFormat(router.format());
+    if (response.hasBackup()) {
+      named.getBackupBuilder().setFormat(router.format());
+    } else if (response.hasInspect()) {
+      named.getInspectBuilder().getExtractedBuilder().setFormat(router.format());
+    }
     return named.build();
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.Formats;
-import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.NodeRecord;
@@ -33,7 +32,7 @@ class RollingUpgradeTest {
     restart("n1", NEXT);
     finishErrands("tried");
     assertThat(formatsOfGroups()).containsOnly(OLD);
-    assertThat(openImage()).as("a backup for the old release").isInstanceOf(Outcome.Done.class);
+    assertThat(formatOfABackup()).isEqualTo(OLD);
 
     restart("n1", OLD);
     fleet.kill("n2");
@@ -51,7 +50,7 @@ class RollingUpgradeTest {
 
     assertThat(formatsOfGroups()).containsOnly(NEXT);
     assertThat(fleet.view().getFormat()).as("the cluster's own").isEqualTo(OLD);
-    assertThat(openImage().toString()).contains("an upgrade is under way");
+    assertThat(formatOfABackup()).isEqualTo(NEXT);
     region.awaitCuts();
     assertThat(region.archive.latest().getManifest().getFormat()).isEqualTo(NEXT);
   }
@@ -118,9 +117,9 @@ class RollingUpgradeTest {
         .hasMessageContaining("go back on an empty folder");
   }
 
-  private Outcome<BackupResponse> openImage() {
+  private int formatOfABackup() {
     var open = BackupRequest.newBuilder().setShard(0).setOpen(1).build();
-    return fleet.await(then -> region.admin().backup(open, then));
+    return region.<BackupResponse>done(then -> region.admin().backup(open, then)).getFormat();
   }
 
   private void finishErrands(String name) {
