@@ -71,6 +71,7 @@ final class ClaimChecker {
     Consumer<Finding> found =
         finding -> {
           inCheck = List.of();
+          cancel = () -> {}; // It holds the request, and through that the next append.
           then.accept(finding);
         };
     Runnable tooCostly = () -> found.accept(new TooCostly());

@@ -1,6 +1,8 @@
 package dev.fermata.core.worker;
 
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.home.tables.Phase;
+import dev.fermata.core.home.tables.Revisions;
 import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.port.Loop;
 import java.util.HashMap;
@@ -13,17 +15,23 @@ import java.util.function.Consumer;
  * a replay when it is next woken. Keeping one costs the collector, which copies and marks its
  * objects again and again.
  *
- * <p>So every run stays for a moment, and stays longer only if the recent runs of its type were
- * woken in that time. Those that wait for people seldom are.
+ * <p>So a run that parks is kept only if others at the same wait have lately been woken before
+ * their eviction. Those that wait for people seldom are.
  */
 final class IdleRuns {
   private static final int MAX_RUNS = 10_000;
 
-  /** Far more types than a lane runs at once. Beyond that, all are learnt anew. */
-  private static final int MAX_TYPES = 1_000;
+  /** A workflow's later waits count as one, since it may loop. */
+  private static final int WAITS_TOLD_APART = 8;
 
-  /** What has become of the runs of one type that were kept for longer. */
-  private static final class HitRate {
+  /** Far more than a lane has at once. Beyond that, all are learnt anew. */
+  private static final int MAX_WAITS = 4_000;
+
+  /** The wait that follows so many appends of a workflow of this type. */
+  private record Wait(String type, long appends) {}
+
+  /** How many of the runs that were kept at one wait have been woken. */
+  static final class HitRate {
     /** The average is over about so many runs. */
     private static final double MEMORY = 64;
 
@@ -49,11 +57,10 @@ final class IdleRuns {
   private final MemoryBudget budget;
   private final MemoryBudget.Account memory;
   private final Consumer<Run> evict;
-  private final Map<String, HitRate> hitRates = new HashMap<>();
+  private final Map<Wait, HitRate> hitRates = new HashMap<>();
 
-  // Each run has the time at which it became idle. The oldest is first.
-  private final IntrusiveList<Run> recent = new IntrusiveList<>();
-  private final IntrusiveList<Run> kept = new IntrusiveList<>();
+  /** Each has the time at which it became idle. The oldest is first. */
+  private final IntrusiveList<Run> runs = new IntrusiveList<>();
 
   /**
    * @param evict must {@link #remove} the run
@@ -67,7 +74,13 @@ final class IdleRuns {
 
   void add(Run run) {
     remove(run);
-    recent.add(run.asIdle, loop.millis());
+    var hitRate = run.home.phase() instanceof Phase.Parked ? hitRateAt(run) : null;
+    if (hitRate != null && !hitRate.keepsAnother()) {
+      evict.accept(run);
+      return;
+    }
+    runs.add(run.asIdle, loop.millis());
+    run.hitRate = hitRate;
     run.memory.idleBytes = run.memory.heldBytes();
     memory.add(run.memory.idleBytes);
     shrink();
@@ -80,29 +93,19 @@ final class IdleRuns {
 
   void remove(Run run) {
     if (run.asIdle.remove()) {
+      run.hitRate = null;
       memory.add(-run.memory.idleBytes);
     }
   }
 
   List<Run> toList() {
-    var all = kept.toList();
-    all.addAll(recent.toList());
-    return all;
+    return runs.toList();
   }
 
   void tick() {
-    var timings = loop.timings().workflow();
-    while (!recent.isEmpty() && recent.first().value <= loop.millis() - timings.parkAfterMillis) {
-      var link = recent.first();
-      if (hitRateOf(link.item).keepsAnother()) {
-        kept.putLast(link, link.value);
-      } else {
-        evict.accept(link.item);
-      }
-    }
     shrink();
-    while (size() > MAX_RUNS
-        || (size() > 0 && oldest().value <= loop.millis() - timings.evictAfterMillis)) {
+    long longAgo = loop.millis() - loop.timings().workflow().evictAfterMillis;
+    while (runs.size() > MAX_RUNS || (!runs.isEmpty() && runs.first().value <= longAgo)) {
       evictOldest();
     }
   }
@@ -111,35 +114,28 @@ final class IdleRuns {
   private void shrink() {
     long room =
         budget.share(MemoryBudget.Use.IDLE_RUNS) - budget.used(MemoryBudget.Use.ACTIVE_RUNS);
-    while (size() > 1 && budget.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
+    while (runs.size() > 1 && budget.used(MemoryBudget.Use.IDLE_RUNS) >= room) {
       evictOldest();
     }
   }
 
   private void evictOldest() {
-    var run = oldest().item;
+    var run = runs.first().item;
     note(run, false);
     evict.accept(run);
   }
 
-  private IntrusiveList.Link<Run> oldest() {
-    return (kept.isEmpty() ? recent : kept).first();
-  }
-
-  private int size() {
-    return recent.size() + kept.size();
-  }
-
-  private void note(Run run, boolean wasWoken) {
-    if (run.asIdle.list() == kept) {
-      hitRateOf(run).add(wasWoken);
+  private static void note(Run run, boolean wasWoken) {
+    if (run.hitRate != null) {
+      run.hitRate.add(wasWoken);
     }
   }
 
-  private HitRate hitRateOf(Run run) {
-    if (hitRates.size() > MAX_TYPES) {
+  private HitRate hitRateAt(Run run) {
+    if (hitRates.size() > MAX_WAITS) {
       hitRates.clear();
     }
-    return hitRates.computeIfAbsent(run.supervision.type(), _ -> new HitRate());
+    long appends = Math.min(Revisions.count(run.home.revision()), WAITS_TOLD_APART);
+    return hitRates.computeIfAbsent(new Wait(run.supervision.type(), appends), _ -> new HitRate());
   }
 }

@@ -83,6 +83,9 @@ final class Run {
   final IntrusiveList.Link<Run> asIdle = new IntrusiveList.Link<>(this);
   Scheduling scheduling = Scheduling.UNQUEUED;
 
+  /** While it is idle at a wait: where it counts whether keeping it has paid. */
+  IdleRuns.@Nullable HitRate hitRate;
+
   /** The worker asks it to append its progress as soon as every branch waits. */
   boolean parkNow;
 

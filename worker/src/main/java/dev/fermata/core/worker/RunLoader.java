@@ -139,6 +139,7 @@ final class RunLoader {
     }
     var execution = run.supervision.open(program, history);
     run.opened(execution);
+    run.cancelRequest = () -> {};
     handover = null;
     if (resumes) {
       run.home.pending.resumed(execution.replayed());
