@@ -31,6 +31,9 @@ final class KnownCall {
   /** What the waiter asked. */
   @Nullable Intent intent;
 
+  /** The size of what the waiter asked. */
+  int awaitedBytes;
+
   /** It is a keyed call that was given up, and its waiter needs its answer. */
   boolean wantedAgain;
 

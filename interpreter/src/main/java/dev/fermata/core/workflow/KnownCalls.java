@@ -10,14 +10,12 @@ import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.workflow.format.OldNotes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -38,16 +36,13 @@ public final class KnownCalls {
   private final Map<ByteString, KnownCall> entries = new LinkedHashMap<>();
 
   /** The keys of the timers that restart each timer. */
-  private final Map<ByteString, List<ByteString>> restarts = new HashMap<>(0);
+  private Map<ByteString, List<ByteString>> restarts = Map.of();
 
   private final AnswerQueue deliverable = new AnswerQueue();
   private final List<KnownCall> unrecorded = new ArrayList<>();
   private final List<KnownCall> abandoned = new ArrayList<>();
-  private final Map<ByteString, Intent> undrainedMemos = new LinkedHashMap<>(0);
-  private final Map<ByteString, CallFacts> undrainedFacts = new LinkedHashMap<>(0);
-
-  /** The messages of each mailbox, by number. */
-  private Map<String, Map<Integer, Answer>> messages = Map.of();
+  private UndrainedRecords undrained = new UndrainedRecords();
+  private final KnownMessages messages = new KnownMessages();
 
   private int answers;
   private int waiters;
@@ -105,9 +100,8 @@ public final class KnownCalls {
         same.timeoutMillis = entry.timeoutMillis;
       }
     }
-    copy.undrainedMemos.putAll(undrainedMemos);
-    copy.undrainedFacts.putAll(undrainedFacts);
-    messages.values().forEach(mailbox -> mailbox.values().forEach(copy::file));
+    copy.undrained = undrained.copy();
+    copy.messages.addAll(messages);
     copy.answers = answers;
     copy.hasMemos = hasMemos;
     copy.lastingMemos = lastingMemos;
@@ -138,7 +132,7 @@ public final class KnownCalls {
       entry.recorded = true;
       setAnswer(entry, answer);
       if (answer.hasEnvelope()) {
-        file(answer);
+        messages.add(answer);
       }
       if (isResponse(answer) && entry.facts != null && Ledger.isDeed(entry.facts)) {
         latestDeed = entry.key;
@@ -257,8 +251,7 @@ public final class KnownCalls {
   void replaceMemo(ByteString key, ByteString value) {
     var entry = entry(key);
     var memo = Intent.newBuilder().setCall(key).setKind(Intent.Kind.MEMO).setRequest(value);
-    undrainedMemos.remove(key);
-    undrainedMemos.put(key, memo.setReopen(entry.recorded).build());
+    undrained.addMemo(memo.setReopen(entry.recorded).build());
     entry.recorded = true;
     setAnswer(entry, Answer.newBuilder().setCall(key).setBody(value).build());
   }
@@ -277,7 +270,8 @@ public final class KnownCalls {
     entry.waiter = waiter;
     entry.intent = intent;
     waiters++;
-    awaitedBytes += bytesOf(intent);
+    entry.awaitedBytes = intent.getRequest().size() + intent.getHttp().getSerializedSize();
+    awaitedBytes += entry.awaitedBytes;
     prepares = intent.hasPrepares() ? prepares() : prepares;
   }
 
@@ -298,7 +292,7 @@ public final class KnownCalls {
   void replaceFacts(CallFacts facts) {
     var entry = entry(facts.getCall());
     if (!facts.equals(entry.facts)) {
-      undrainedFacts.put(entry.key, facts);
+      undrained.addFacts(facts);
       count(entry, -1);
       setFacts(entry, facts);
       count(entry, 1);
@@ -316,7 +310,8 @@ public final class KnownCalls {
   void detach(ByteString key) {
     var entry = entry(key);
     waiters--;
-    awaitedBytes -= entry.intent == null ? 0 : bytesOf(entry.intent);
+    awaitedBytes -= entry.awaitedBytes;
+    entry.awaitedBytes = 0;
     entry.waiter = null;
     entry.intent = null;
     if (!entry.recorded) {
@@ -333,11 +328,11 @@ public final class KnownCalls {
 
   /** The names of the mailboxes that have messages. */
   Set<String> mailboxes() {
-    return messages.isEmpty() ? Collections.emptySet() : messages.keySet();
+    return messages.mailboxes();
   }
 
   @Nullable Answer message(String mailbox, int number) {
-    return messages.getOrDefault(mailbox, Map.of()).get(number);
+    return messages.find(mailbox, number);
   }
 
   boolean anyAwaited() {
@@ -440,20 +435,19 @@ public final class KnownCalls {
           && facts.getKind() == Intent.Kind.TIMER
           && !facts.getCutOff()) {
         entry.facts = facts.toBuilder().setCutOff(true).build();
-        undrainedFacts.put(entry.key, entry.facts);
+        undrained.addFacts(entry.facts);
       }
     }
   }
 
   /** Adds the new memos and facts. */
   void addRecordsTo(Progress.Builder progress) {
-    progress.addAllIntents(undrainedMemos.values()).addAllFacts(undrainedFacts.values());
+    undrained.addTo(progress);
   }
 
   void drainRecords(Progress.Builder progress) {
     addRecordsTo(progress);
-    undrainedMemos.clear();
-    undrainedFacts.clear();
+    undrained.clear();
   }
 
   /**
@@ -528,19 +522,7 @@ public final class KnownCalls {
 
   /** A run can be rewound any number of times without a drain. Nothing rests on these yet. */
   private void evictUndrainedMemos() {
-    if (undrainedMemos.size() > 2 * Budget.CALLS.most()) {
-      var spare = undrainedMemos.keySet().stream().filter(key -> !Keys.isLasting(key)).toList();
-      spare.forEach(entries::remove);
-      spare.forEach(undrainedMemos::remove);
-    }
-  }
-
-  private void file(Answer message) {
-    messages = messages.isEmpty() ? new TreeMap<>() : messages;
-    var envelope = message.getEnvelope();
-    messages
-        .computeIfAbsent(envelope.getMailbox(), _ -> new HashMap<>())
-        .putIfAbsent(envelope.getNumber(), message);
+    undrained.evictMemos().forEach(entries::remove);
   }
 
   private int spareEntries() {
@@ -582,6 +564,7 @@ public final class KnownCalls {
     entry.facts = facts;
     var origin = entry.origin();
     if (origin != null && !origin.equals(entry.key)) {
+      restarts = restarts.isEmpty() ? new HashMap<>() : restarts;
       restarts.computeIfAbsent(origin, _ -> new ArrayList<>(1)).add(entry.key);
     }
   }
@@ -590,10 +573,6 @@ public final class KnownCalls {
     long bytes = sign * entry.bytes();
     answerBytes += bytes;
     usedAnswerBytes += entry.used ? bytes : 0;
-  }
-
-  private static int bytesOf(Intent intent) {
-    return intent.getRequest().size() + intent.getHttp().getSerializedSize();
   }
 
   private void enqueue(KnownCall entry) {

@@ -67,9 +67,11 @@ final class PendingAppend {
     if (setbacks.getCount() > 0) {
       append.setSetbacks(setbacks);
     }
-    append.addAllFalseClaims(falseClaims);
+    if (!falseClaims.isEmpty()) {
+      append.addAllFalseClaims(falseClaims);
+      falseClaims.clear();
+    }
     seen.clear();
-    falseClaims.clear();
     setbacks = Setbacks.getDefaultInstance();
     rewinds = resumes = mostReplayed = 0;
   }

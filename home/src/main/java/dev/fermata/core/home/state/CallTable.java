@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.home.tables.EncodedPage;
 import dev.fermata.core.schema.Answer;
-import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
@@ -15,7 +14,6 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.schema.Seen;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.service.Retries;
 import java.util.ArrayList;
@@ -23,8 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -217,80 +213,6 @@ public final class CallTable {
     return (entry != null && entry.isDetached()) || hasAnswer(answer);
   }
 
-  /** Whether its worker has acted only on answers that are recorded, in an order that will do. */
-  boolean hasAllSeenBy(Append append) {
-    for (var seen : append.getSeenList()) {
-      if (!isRecorded(seen)) {
-        return false;
-      }
-    }
-    boolean isOvertaken =
-        append.getKeepsLogOrder()
-            ? answers.isOutOfOrderIn(append, this)
-            : MessageLog.isOvertakenIn(this, append);
-    return !isOvertaken && !answers.isOvertakenByATupleIn(append);
-  }
-
-  private boolean isRecorded(Seen seen) {
-    var entry = find(seen.getCall());
-    return entry != null && entry.answer != null && answers.checksumOf(entry) == seen.getChecksum();
-  }
-
-  /**
-   * Applies an append. New calls that are not held back are assigned to its worker. Returns whether
-   * one is a new deed.
-   */
-  boolean append(Append append, long time) {
-    var progress = append.getProgress();
-    var seen = new ArrayList<CallEntry>(append.getSeenCount());
-    append.getSeenList().forEach(it -> seen.add(Objects.requireNonNull(find(it.getCall()))));
-    answers.see(seen, append.getSeenInOrder());
-    boolean newDeed = progress.getIntentsCount() > 0 && intend(append, time);
-    progress.getFactsList().forEach(this::setFacts);
-    for (var call : progress.getOwedList()) {
-      var entry = find(call);
-      if (entry != null) {
-        entry.owed = true;
-        changed(entry);
-      }
-    }
-    if (progress.getEvictionsCount() > 0) {
-      evict(progress.getEvictionsList());
-    }
-    for (int i = 0; i < progress.getTakenCount(); i++) {
-      MessageLog.noteTaken(this, progress.getTaken(i));
-    }
-    answers.noteRewinds(append);
-    stopwatch.appended(append);
-    progress.getCancelsList().forEach(call -> cancel(call, time));
-    return newDeed;
-  }
-
-  private boolean intend(Append append, long time) {
-    boolean newDeed = false;
-    var held = Set.copyOf(append.getHeldCallsList());
-    var grant = Grant.of(append, time);
-    for (var intent : append.getProgress().getIntentsList()) {
-      var known = find(intent.getCall());
-      var delivery =
-          known != null && AppendConverter.isNeededFor(append)
-              ? new AppendConverter(this, time).enterAgain(known, intent)
-              : enter(intent, time);
-      if (delivery == null) {
-        newDeed |= intent.getKind() == Intent.Kind.REPLY;
-        continue;
-      }
-      newDeed |= !intent.getQuestion() && !intent.getReopen();
-      long notBefore = known == null ? 0 : known.notBefore;
-      if (held.contains(intent.getCall()) || notBefore > time) {
-        delivery.waitUntil(Math.max(time, notBefore));
-      } else {
-        delivery.send(grant);
-      }
-    }
-    return newDeed;
-  }
-
   /**
    * Adds a detached call, which no branch waits for, and which is sent until its service accepts
    * it.
@@ -442,7 +364,7 @@ public final class CallTable {
     pages.closed(entry);
   }
 
-  private void cancel(ByteString call, long time) {
+  void cancel(ByteString call, long time) {
     var entry = find(call);
     if (entry != null && entry.isOpen()) {
       close(entry, Answers.of(call, Answer.Kind.CANCELLED), time);
@@ -550,7 +472,7 @@ public final class CallTable {
         .anyMatch(stage -> stage == Stage.WAITING || stage == Stage.SENDING);
   }
 
-  private void evict(List<ByteString> calls) {
+  void evict(List<ByteString> calls) {
     var evicted = new HashSet<CallEntry>();
     for (var call : calls) {
       var entry = find(call);

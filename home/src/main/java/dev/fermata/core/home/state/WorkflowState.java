@@ -332,7 +332,7 @@ public final class WorkflowState {
     if (append.getProgress().getSegment().getFrom() > journal.length()) {
       return false;
     }
-    return calls.hasAllSeenBy(append)
+    return new AppendedCalls(calls, append).fit()
         && calls.participants.canConfirm(append.getEnding().getCommitActions());
   }
 
@@ -359,7 +359,7 @@ public final class WorkflowState {
     if (progress.hasConversation()) {
       conversation = progress.getConversation();
     }
-    if (calls.append(append, time)) {
+    if (new AppendedCalls(calls, append).apply(time)) {
       chronicle.madeNewDeed();
     }
     lastNonce = append.getNonce();
