@@ -11,7 +11,6 @@ import dev.fermata.core.sandbox.Supervision;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.Claim;
-import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Load;
@@ -24,7 +23,6 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ClaimChecker.Purpose;
 import dev.fermata.core.workflow.Pause;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +42,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Run {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
-
-  /** After so many refused appends in a row, each further try waits a moment. */
-  private static final int MAX_HASTY_REFUSALS = 4;
 
   /** Whether the run can take a step. */
   private sealed interface State {
@@ -99,19 +94,16 @@ final class Run {
   final HomeLink home;
   final Retrial retrial = new Retrial();
 
-  private final RunLoader loader = new RunLoader(this);
+  final RunLoader loader = new RunLoader(this);
+  final RunStops stops = new RunStops(this);
   final SpaceReads spaceReads;
   private final Wall wall;
+  private final RunAppends appends;
 
   private State state = State.READY;
   private @Nullable ExecutionHandle execution;
 
   private @Nullable Reviewer reviewer;
-
-  /** The journal and memos of an append that waits for its grants. Its execution is drained. */
-  private @Nullable Progress heldAtTheWall;
-
-  private int refusalsInARow;
 
   /** Whether a watch has fired since the last check, so that a claim may be false. */
   private boolean mustRecheck;
@@ -144,6 +136,7 @@ final class Run {
     conflictRetry = new ConflictRetry(id, worker.loop, worker.router, worker.chains);
     spaceReads = new SpaceReads(worker.router, worker.speculativeReads);
     wall = new Wall(this);
+    appends = new RunAppends(this, wall);
   }
 
   void stop() {
@@ -177,7 +170,7 @@ final class Run {
 
   /** Whether the home has refused an append, and also the next. */
   boolean keepsBeingRefused() {
-    return refusalsInARow > 1;
+    return appends.keepBeingRefused();
   }
 
   /** Whether dropping it now would free little, or would waste an append. */
@@ -205,12 +198,20 @@ final class Run {
     }
   }
 
+  @Nullable ExecutionHandle execution() {
+    return execution;
+  }
+
+  boolean isInAReview() {
+    return reviewer != null;
+  }
+
   List<Claim> claims() {
     return execution == null ? List.of() : execution.claims();
   }
 
   void drop() {
-    heldAtTheWall = null;
+    appends.heldAtTheWall = null;
     endReview();
     if (execution != null) {
       execution.close();
@@ -300,7 +301,7 @@ final class Run {
     }
     var pause = execution.run(worker.loop.wallMillis());
     if (ComparisonCost.isTooHigh(execution, pause)) {
-      giveUpUnlessStale(Endings.TOO_COSTLY);
+      stops.giveUpUnlessStale(Endings.TOO_COSTLY);
       return;
     }
     switch (pause) {
@@ -344,14 +345,14 @@ final class Run {
     var find = finds.getFirst();
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
-      Runnable tooOld = () -> verify(execution, () -> giveUp(Endings.SNAPSHOT_TOO_OLD));
+      Runnable tooOld = () -> verify(execution, () -> stops.giveUp(Endings.SNAPSHOT_TOO_OLD));
       cancelRequest =
           worker.snapshots.find(
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));
       return;
     }
     if (find.getPeek()) {
-      Runnable tooCostly = () -> giveUpUnlessStale(Endings.TOO_COSTLY);
+      Runnable tooCostly = () -> stops.giveUpUnlessStale(Endings.TOO_COSTLY);
       spaceReads.peek(
           find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooCostly)));
       return;
@@ -478,7 +479,7 @@ final class Run {
                 ifStale.accept(stale);
               }
             }
-            case ClaimChecker.TooCostly() -> giveUpUnlessStale(Endings.TOO_COSTLY);
+            case ClaimChecker.TooCostly() -> stops.giveUpUnlessStale(Endings.TOO_COSTLY);
           }
         };
     Runnable check = () -> checker.check(purpose, claims, then(judge));
@@ -523,9 +524,24 @@ final class Run {
     } else if (event >= from.reviewBefore()) {
       retry(from, event, stale, terms.build());
     } else {
-      reviewer = new Reviewer(this, from, from.unsent(), stale, purpose, next);
-      reviewer.begin();
+      review(from, from.unsent(), stale, purpose, next);
     }
+  }
+
+  /** Reviews a run whose request lacks a grant, and so has not left. */
+  void reviewAtTheWall(ExecutionHandle from, List<Claim> stale, Reviewer.Next next) {
+    var drained = appends.heldAtTheWall;
+    review(from, drained == null ? from.unsent() : drained, stale, Purpose.EFFECT, next);
+  }
+
+  private void review(
+      ExecutionHandle from,
+      Progress unsent,
+      List<Claim> stale,
+      Purpose purpose,
+      Reviewer.Next next) {
+    reviewer = new Reviewer(this, from, unsent, stale, purpose, next);
+    reviewer.begin();
   }
 
   void retry(ExecutionHandle from, long event, List<Claim> stale, RetryTerms terms) {
@@ -541,7 +557,7 @@ final class Run {
     checker.forgetView();
     retrial.rewound(event);
     conflictRetry.takeConflict();
-    var drained = heldAtTheWall;
+    var drained = appends.heldAtTheWall;
     execution = drained == null ? from.rewind(event, terms) : null;
     if (execution == null) {
       from.close();
@@ -558,52 +574,13 @@ final class Run {
   }
 
   void append(Append.Builder builder) {
-    var append = builder.build();
-    if (wall.isCrossedBy(append)) {
-      heldAtTheWall = append.hasProgress() ? Reviewer.withoutEffects(append.getProgress()) : null;
-      wall.pass(() -> send(append));
-    } else {
-      send(append);
-    }
+    appends.send(builder.build());
   }
 
-  private void send(Append append) {
-    heldAtTheWall = null;
-    var pieces = AppendPieces.of(append);
-    if (pieces.stream().anyMatch(piece -> piece.getSerializedSize() > AppendPieces.MAX_BYTES)) {
-      giveUpUnlessStale(Endings.TOO_LARGE);
-      return;
-    }
-    parkNow = false;
-    appendInOrder(pieces);
-  }
-
-  private void appendInOrder(List<Append> pieces) {
+  /** All that has woken it is in the append that is about to leave. */
+  void beginsToAppend() {
     woken = false;
     worker.appending(this);
-    home.append(pieces.getFirst(), then(accepted -> onAppended(accepted, pieces)));
-  }
-
-  private void onAppended(boolean accepted, List<Append> pieces) {
-    if (!accepted) {
-      drop();
-      if (++refusalsInARow > MAX_HASTY_REFUSALS) {
-        // After a split, the home's order to drop this run may go to another lane.
-        continueAfterAPause();
-      }
-      return;
-    }
-    memory.expectedBytes = 0;
-    refusalsInARow = 0;
-    retrial.appended();
-    if (pieces.size() > 1) {
-      appendInOrder(pieces.subList(1, pieces.size()));
-    } else if (home.phase() instanceof Phase.Held || home.phase() instanceof Phase.Ended) {
-      worker.forget(this);
-    } else {
-      // Not before the last piece, or it could be made to give way after each first one.
-      hasProgressed = true;
-    }
   }
 
   void continueAfterAPause() {
@@ -642,96 +619,11 @@ final class Run {
       drop();
       worker.schedule(this);
     } catch (ExecutionHandle.Runaway runaway) {
-      if (supervision.isBuiltIn()) {
-        giveUpUnlessStale(Endings.TOO_COSTLY);
-      } else {
-        unlessStale(
-            () -> {
-              supervision.pausedAsRunaway();
-              pause(Append.newBuilder(), "runaway", String.valueOf(runaway.getMessage()));
-            });
-      }
+      stops.ranAway(String.valueOf(runaway.getMessage()));
     } catch (RuntimeException e) {
       LOG.error("{}: the interpreter failed", id, e);
-      giveUp(Endings.ofBug(e));
+      stops.giveUp(Endings.ofBug(e));
     }
     worker.stepped(this);
-  }
-
-  private void giveUpUnlessStale(Ending ending) {
-    unlessStale(() -> giveUp(ending));
-  }
-
-  /** Stops a workflow that has gone beyond a limit, if its view was true. See {@link Retrial}. */
-  void unlessStale(Runnable stop) {
-    unlessStale(stop, this::retry);
-  }
-
-  /** The same at a missing grant. The execution is sound there, so it can be reviewed. */
-  void unlessStaleAtTheWall(Runnable stop) {
-    boolean stopsAReview = reviewer != null;
-    unlessStale(
-        stop,
-        (stopped, stale) -> {
-          if (stopsAReview || stopped.firstEventBehind(stale) >= stopped.reviewBefore()) {
-            retry(stopped, stale);
-            return;
-          }
-          var unsent = heldAtTheWall == null ? stopped.unsent() : heldAtTheWall;
-          reviewer =
-              new Reviewer(this, stopped, unsent, stale, Purpose.EFFECT, (_, _) -> stop.run());
-          reviewer.begin();
-        });
-  }
-
-  private void unlessStale(Runnable stop, BiConsumer<ExecutionHandle, List<Claim>> ifStale) {
-    endReview();
-    var stopped = execution;
-    if (stopped == null || retrial.isAtOnePosition()) {
-      stop.run();
-      return;
-    }
-    conflictRetry.leave();
-    var claims = stopped.claims();
-    Runnable retryUnchecked = () -> retry(stopped, List.of());
-    if (!stopped.knowsAllClaims()
-        || ComparisonCost.of(claims, List.of()) > ComparisonCost.MAX_COMPARISONS) {
-      retryUnchecked.run();
-    } else if (claims.isEmpty()) {
-      stop.run();
-    } else {
-      Consumer<ClaimChecker.Finding> judge =
-          finding -> {
-            switch (finding) {
-              case ClaimChecker.AreTrue _, ClaimChecker.WereTrue _ -> stop.run();
-              case ClaimChecker.Stale(var stale) -> ifStale.accept(stopped, stale);
-              case ClaimChecker.TooCostly _ -> retryUnchecked.run();
-            }
-          };
-      checker.check(Purpose.EFFECT, claims, then(judge));
-    }
-  }
-
-  /** Starts from the home's history, since the execution may be broken, or drained in vain. */
-  private void retry(ExecutionHandle stopped, List<Claim> stale) {
-    checker.forgetView();
-    if (stale.isEmpty()) {
-      home.pending.rewound();
-    } else if (!spaceReads.refuted(stale)) {
-      home.pending.rewound(stopped.firstEventBehind(stale), stale);
-    }
-    conflictRetry.takeConflict();
-    retrial.begin(stopped.firstEventBehind(stopped.claims()));
-    loader.load(Load.newBuilder());
-  }
-
-  /** Aborts the workflow, or pauses it if its type asks for that. */
-  void giveUp(Ending ending) {
-    if (supervision.pausesOnFailure()) {
-      pause(Append.newBuilder(), ending.getReason(), ending.getDetail());
-      return;
-    }
-    conflictRetry.leave();
-    append(Append.newBuilder().setEnding(ending));
   }
 }

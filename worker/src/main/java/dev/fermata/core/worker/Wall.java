@@ -75,13 +75,13 @@ final class Wall {
   /** A false view may have led the program here. Without a grant, that view cannot be checked. */
   private void stopUnlessStale(String why) {
     var _ = isCrossedByCheck(run.claims());
-    judge(foreign, () -> run.unlessStaleAtTheWall(() -> stop(why)), _ -> stop(why));
+    judge(foreign, () -> run.stops.unlessStaleAtTheWall(() -> stop(why)), _ -> stop(why));
   }
 
   /** Nobody would resume a transaction, and its client waits. */
   private void stop(String why) {
     if (run.supervision.isBuiltIn()) {
-      run.giveUp(Endings.forbidden(why));
+      run.stops.giveUp(Endings.forbidden(why));
     } else {
       run.pause(
           Append.newBuilder(), Endings.FORBIDDEN, why + "\nThen resume it, or else cancel it.");

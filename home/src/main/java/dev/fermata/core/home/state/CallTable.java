@@ -224,10 +224,12 @@ public final class CallTable {
       delivery.waitUntil(time);
       if (delivery.isEnding()) {
         var ending = delivery.intent();
-        outbox.queue.listener.prepareEnded(
-            ending.getService(),
-            ending.getCancelledCall(),
-            delivery.kind() == CallReport.Kind.CONFIRM);
+        outbox
+            .listener()
+            .prepareEnded(
+                ending.getService(),
+                ending.getCancelledCall(),
+                delivery.kind() == CallReport.Kind.CONFIRM);
       }
     }
   }

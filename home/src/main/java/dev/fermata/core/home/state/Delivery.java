@@ -3,7 +3,6 @@ package dev.fermata.core.home.state;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Call;
@@ -34,9 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delivery extends KeptIntent {
   private final Outbox outbox;
-  private final CallQueue queue;
-  private final String workflow;
-  private final ByteString call;
+
+  final ByteString call;
 
   private final boolean detached;
   private Stage stage = Stage.CLOSED;
@@ -56,8 +54,7 @@ final class Delivery extends KeptIntent {
   Delivery(Outbox outbox, Intent intent) {
     super(intent);
     this.outbox = outbox;
-    this.queue = outbox.queue;
-    this.workflow = outbox.workflow;
+
     this.call = intent.getCall();
     this.detached = intent.getDetached();
   }
@@ -148,6 +145,19 @@ final class Delivery extends KeptIntent {
     return stage;
   }
 
+  /** 0 if no queue counts it, as for an open call from an older backup. */
+  int generation() {
+    return generation;
+  }
+
+  long due() {
+    return due;
+  }
+
+  PastSends past() {
+    return past;
+  }
+
   boolean isDetached() {
     return detached;
   }
@@ -219,7 +229,8 @@ final class Delivery extends KeptIntent {
   }
 
   void renewLease(Owner holder) {
-    invariant(owner != null && owner.hasLease(), "%s: a call has no lease to renew", workflow);
+    invariant(
+        owner != null && owner.hasLease(), "%s: a call has no lease to renew", outbox.workflow);
     owner = holder;
   }
 
@@ -248,12 +259,13 @@ final class Delivery extends KeptIntent {
   }
 
   private void assign(Grant grant) {
-    invariant(stage == Stage.SENDING, "%s: a call that is %s gets a sender", workflow, stage);
+    invariant(
+        stage == Stage.SENDING, "%s: a call that is %s gets a sender", outbox.workflow, stage);
     owner = grant.sender();
     nonce = grant.nonce();
     past = past.sentBy(grant, intent);
     grantedAt = intent.getKind() == Intent.Kind.ONCE ? grant.time() : 0;
-    queue.listener.sending(intent.getService(), call, () -> intent().getRequest().size());
+    outbox.listener().sending(intent.getService(), call, () -> intent().getRequest().size());
   }
 
   void withhold(long time) {
@@ -261,7 +273,7 @@ final class Delivery extends KeptIntent {
     past = past.withError(Withholding.describe(intent, past)).outlastingRefusal(false);
     enter(Stage.FAILED, time);
     if (!past.state().getOutOfTurn()) {
-      queue.listener.withheld(report());
+      outbox.listener().withheld(report());
     }
   }
 
@@ -414,11 +426,12 @@ final class Delivery extends KeptIntent {
     past = failed.toRepeatAfter(report);
     enter(Stage.WAITING, time + wait);
     var retry =
-        new CallQueue.Retry(past.waitingSection(intent), due, workflow, queued(), past.failures());
-    queue.listener.willRetry(intent.getService(), retry);
+        new CallQueue.Retry(
+            past.waitingSection(intent), due, outbox.workflow, queued(), past.failures());
+    outbox.listener().willRetry(intent.getService(), retry);
     boolean responded = report.getKind() == Answer.Kind.FAILED;
     boolean unavailable = !responded || Retries.isTransient(report.getStatus());
-    queue.listener.failed(report(), unavailable && !Prepares.isBusy(intent, report));
+    outbox.listener().failed(report(), unavailable && !Prepares.isBusy(intent, report));
     return null;
   }
 
@@ -445,7 +458,7 @@ final class Delivery extends KeptIntent {
   /** The service has said 202. A detached call keeps its request, since a failure may follow. */
   void accept() {
     if (stage == Stage.SENDING) {
-      queue.listener.succeeded(intent.getService());
+      outbox.listener().succeeded(intent.getService());
     }
     leaveQueue();
     enter(Stage.ACCEPTED, 0);
@@ -476,17 +489,18 @@ final class Delivery extends KeptIntent {
       enter(Stage.CLOSED, 0);
     }
     if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
-      queue.listener.succeeded(intent.getService());
+      outbox.listener().succeeded(intent.getService());
       if (isVote()) {
-        queue.listener.votedYes(intent.getService(), call);
+        outbox.listener().votedYes(intent.getService(), call);
       }
     } else if ((refused || lost) && before != Stage.FAILED) {
       boolean unavailable = lost || Retries.isTransient(answer.getStatus());
-      queue.listener.failed(report(), before == Stage.SENDING && unavailable);
+      outbox.listener().failed(report(), before == Stage.SENDING && unavailable);
     } else if (before == Stage.SENDING && answer.getKind() == Answer.Kind.TIMED_OUT) {
       var unanswered = report().toBuilder().setFailedAttempts(past.failures() + 1);
-      queue.listener.failed(
-          unanswered.setLastError("no response within its timeout").build(), true);
+      outbox
+          .listener()
+          .failed(unanswered.setLastError("no response within its timeout").build(), true);
     }
     boolean abandoned =
         answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
@@ -506,7 +520,7 @@ final class Delivery extends KeptIntent {
     enter(Stage.FAILED, time + wait);
   }
 
-  private boolean isRefusedForNow() {
+  boolean isRefusedForNow() {
     return stage == Stage.FAILED && past.state().getOutlastsRefusal();
   }
 
@@ -516,7 +530,7 @@ final class Delivery extends KeptIntent {
   }
 
   void discard() {
-    queue.listener.discarded(report());
+    outbox.listener().discarded(report());
     leaveQueue();
     enter(Stage.CLOSED, 0);
     forgetIntent(false);
@@ -541,7 +555,7 @@ final class Delivery extends KeptIntent {
   }
 
   CallReport report() {
-    return CallReports.of(this, workflow, call, past)
+    return CallReports.of(this, outbox.workflow, call, past)
         .setNextTry(stage == Stage.WAITING ? due : 0)
         .build();
   }
@@ -571,13 +585,7 @@ final class Delivery extends KeptIntent {
   }
 
   void leaveQueue() {
-    var section = section();
-    if (section != null) {
-      queue.remove(section, intent.getService(), due, workflow, call);
-    }
-    if (isRefusedForNow()) {
-      queue.remove(refusedSection(), intent.getService(), due, workflow, call);
-    }
+    outbox.leave(this);
   }
 
   private void enter(Stage next, long time) {
@@ -585,34 +593,11 @@ final class Delivery extends KeptIntent {
     due = time;
     generation++;
     owner = null;
-    var section = section();
-    if (section != null) {
-      queue.add(section, intent.getService(), due, workflow, this);
-    }
-    if (isRefusedForNow()) {
-      queue.add(refusedSection(), intent.getService(), due, workflow, this);
-    }
+    outbox.enter(this);
   }
 
   private void moveTo(Stage next) {
     outbox.moved(stage, next);
     stage = next;
-  }
-
-  private @Nullable Section section() {
-    if (generation == 0) {
-      return null;
-    }
-    return switch (stage) {
-      case WAITING -> past.waitingSection(intent);
-      case SENDING -> detached ? Section.DETACHED_SENDING : Section.SENDING;
-      case FAILED -> detached ? Section.DETACHED_FAILED : null;
-      case CLOSED -> isVote() && past.state().getVoted() ? Section.VOTED : null;
-      case ACCEPTED, UNRECOGNIZED -> null;
-    };
-  }
-
-  private Section refusedSection() {
-    return intent.getWaitsApart() ? Section.ENDING_REFUSED : Section.DETACHED_REFUSED;
   }
 }
