@@ -26,11 +26,12 @@ public final class ArrivedAnswers {
 
   public boolean hasAnyOf(List<String> calls) {
     // One pass could miss an answer that moves to a holder which it has already asked.
-    return !calls.isEmpty() && (isAnyHeld(calls) || isAnyHeld(calls));
-  }
-
-  private boolean isAnyHeld(List<String> calls) {
-    return holders.stream().anyMatch(holder -> holder.hasAnyOf(calls));
+    for (int pass = 0; pass < 2 && !calls.isEmpty(); pass++) {
+      if (holders.stream().anyMatch(holder -> holder.hasAnyOf(calls))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The answers that one part of one lane holds. */
