@@ -6,12 +6,11 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.TeamTurn;
 import dev.fermata.core.tuple.Patterns;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,12 @@ final class Chain {
   private final ChannelId channel;
   private final Loop loop;
   private final Runnable onEnd;
-  private final Set<String> members = new HashSet<>();
+
+  /** How many have yet to leave. The grant of one may be late, or never come. */
+  private int members;
+
+  /** After this no member can join. Those that have joined go on. */
+  private final Loop.Timer endTimer;
 
   /** The members that wait to read the channel, in order. */
   private final SequencedMap<String, Runnable> waiting = new LinkedHashMap<>();
@@ -43,14 +47,12 @@ final class Chain {
   private String last = "";
   private boolean isBroken;
 
-  Chain(ChannelId channel, Loop loop, Runnable onEnd) {
-    this.channel = channel;
+  Chain(TeamTurn turn, Loop loop, Runnable onEnd) {
+    this.channel = turn.getChannel();
+    this.members = turn.getMembers();
+    this.endTimer = loop.after(loop.timings().commit().conflictTurnMillis, onEnd);
     this.loop = loop;
     this.onEnd = onEnd;
-  }
-
-  void join(String workflow) {
-    members.add(workflow);
   }
 
   /** Makes the member the reader, unless it must wait for another. */
@@ -108,7 +110,6 @@ final class Chain {
   }
 
   void leave(String workflow) {
-    members.remove(workflow);
     waiting.remove(workflow);
     if (isReader(workflow)) {
       readerTimer.cancel();
@@ -119,7 +120,8 @@ final class Chain {
         loop.soon(next.getValue());
       }
     }
-    if (members.isEmpty()) {
+    if (--members == 0) {
+      endTimer.cancel();
       onEnd.run();
     }
   }

@@ -24,11 +24,7 @@ final class Chains {
     return worker << Integer.SIZE | (router.homeOf(workflow) + 1);
   }
 
-  Chain join(TeamTurn turn, String workflow) {
-    var chain =
-        byTurn.computeIfAbsent(
-            turn, _ -> new Chain(turn.getChannel(), loop, () -> byTurn.remove(turn)));
-    chain.join(workflow);
-    return chain;
+  Chain of(TeamTurn turn) {
+    return byTurn.computeIfAbsent(turn, _ -> new Chain(turn, loop, () -> byTurn.remove(turn)));
   }
 }

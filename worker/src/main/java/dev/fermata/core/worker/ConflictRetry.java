@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Conflict;
 import dev.fermata.core.schema.Contender;
@@ -14,6 +15,7 @@ import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Turn;
+import dev.fermata.core.schema.TurnOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +38,13 @@ final class ConflictRetry {
 
   private static final long NO_TRY = -1;
 
+  /** A turn that it will ask for once its rewind has come to this channel. */
+  private record DeferredTurn(Part part, ChannelId channel) {
+    boolean isNeededFor(Find find) {
+      return find.getPattern().getChannel().equals(channel);
+    }
+  }
+
   private final Loop loop;
   private final Router router;
   private final Chains chains;
@@ -44,7 +53,9 @@ final class ConflictRetry {
   /** Set while it shares a turn with others. */
   private @Nullable Chain chain;
 
-  /** False once it has shared a turn, and made an attempt that could not be part of the chain. */
+  private @Nullable DeferredTurn deferred;
+
+  /** False once it has been let into a team, and made an attempt that was not part of its chain. */
   private boolean fitsChains = true;
 
   private @Nullable Conflict conflict;
@@ -110,19 +121,33 @@ final class ConflictRetry {
   /** Adds an attempt that is about to be made to its chain. Returns whom it follows, or "". */
   String follow(List<Part> parts) {
     if (chain == null) {
+      fitsChains &= deferred == null;
       return "";
     }
     fitsChains = chain.isReader(contender.getWorkflow());
     return fitsChains ? chain.add(contender.getWorkflow(), parts) : "";
   }
 
-  /** Whether these reads must wait for another workflow of its chain. */
+  /** Whether these reads must wait for its turn, or for another workflow of its chain. */
   boolean mustWaitToRead(List<Find> finds) {
-    return chain != null && !chain.tryToRead(contender.getWorkflow(), finds);
+    if (deferred != null) {
+      return finds.stream().anyMatch(deferred::isNeededFor);
+    }
+    boolean waits = chain != null && !chain.tryToRead(contender.getWorkflow(), finds);
+    if (chain != null && !waits && tryBegan == NO_TRY) {
+      tryBegan = loop.millis(); // Waiting for its team does not make it a slow contender.
+    }
+    return waits;
   }
 
   void awaitReading(Runnable then) {
-    requireNonNull(chain).awaitReading(contender.getWorkflow(), then);
+    if (deferred == null) {
+      requireNonNull(chain).awaitReading(contender.getWorkflow(), then);
+      return;
+    }
+    var part = deferred.part();
+    deferred = null;
+    keepQueueing(part, loop.timings().commit().firstQueuePollMillis, false, _ -> then.run());
   }
 
   /** What its predecessors have staged for this take, or null. Each turn has one such guess. */
@@ -136,6 +161,7 @@ final class ConflictRetry {
   }
 
   private void leaveChain() {
+    deferred = null;
     if (chain != null) {
       chain.leave(contender.getWorkflow());
       chain = null;
@@ -165,7 +191,8 @@ final class ConflictRetry {
 
   /**
    * Asks the part's shard for a turn. Once that is granted, calls back with those of the part's
-   * claims that the shard knows to be false.
+   * claims that the shard knows to be false. If the line is for a counter, it may call back with
+   * them at once, and the turn comes with {@link #awaitReading}.
    */
   void queue(Part part, Consumer<List<Claim>> granted) {
     fixAge(loop.wallMillis());
@@ -176,7 +203,7 @@ final class ConflictRetry {
     // With several busy shards, the first turn must outlast one lost try for each other one.
     long most = Math.max(loop.timings().commit().firstLongTurnMillis, MAX_TURN_GROWTH * turnMillis);
     turnMillis = Math.min(2 * triedMillis, most);
-    keepQueueing(part, loop.timings().commit().firstQueuePollMillis, granted);
+    keepQueueing(part, loop.timings().commit().firstQueuePollMillis, true, granted);
   }
 
   /**
@@ -242,14 +269,15 @@ final class ConflictRetry {
     return turnMillis > loop.timings().commit().conflictTurnMillis;
   }
 
-  private void keepQueueing(Part part, long waitMillis, Consumer<List<Claim>> granted) {
+  private void keepQueueing(
+      Part part, long waitMillis, boolean mayRewindFirst, Consumer<List<Claim>> granted) {
     turns.put(part.getShard(), part); // Now, so that leave() gives up a place in the queue.
     var ask = Turn.newBuilder().setContender(contender).setPart(part);
     if (isSlow()) {
       ask.setTurnMillis(turnMillis);
     }
     if (fitsChains) {
-      ask.setTeam(chains.teamOf(contender.getWorkflow()));
+      ask.setTeam(chains.teamOf(contender.getWorkflow())).setMayRewindFirst(mayRewindFirst);
     }
     var request =
         router.askSpace(
@@ -258,27 +286,39 @@ final class ConflictRetry {
             waitMillis,
             response -> {
               stopQueueing = () -> {};
-              if (response.getTurn().getGranted()) {
-                tryBegan = loop.millis();
-                renewFor(turnMillis);
-                if (response.getTurn().hasTeamTurn()) {
-                  chain = chains.join(response.getTurn().getTeamTurn(), contender.getWorkflow());
-                }
-                var stale = response.getTurn().getStaleList();
-                granted.accept(
-                    part.getClaimsList().stream()
-                        .filter(claim -> stale.contains(claim.getPattern()))
-                        .toList());
+              var outcome = response.getTurn();
+              if (outcome.getGranted()) {
+                begin(outcome);
+                granted.accept(staleClaims(part, outcome));
+              } else if (outcome.getStaleCount() > 0) {
+                turns.remove(part.getShard());
+                deferred = new DeferredTurn(part, outcome.getStale(0).getChannel());
+                granted.accept(staleClaims(part, outcome));
               } else {
                 long longer = Math.min(2 * waitMillis, loop.timings().commit().maxQueuePollMillis);
                 stopQueueing =
                     loop.after(
                             loop.timings().commit().queueRefusedMillis,
-                            () -> keepQueueing(part, longer, granted))
+                            () -> keepQueueing(part, longer, mayRewindFirst, granted))
                         ::cancel;
               }
             });
     stopQueueing = request::cancel;
+  }
+
+  private void begin(TurnOutcome turn) {
+    if (turn.hasTeamTurn()) {
+      chain = chains.of(turn.getTeamTurn());
+    } else {
+      tryBegan = loop.millis();
+      renewFor(turnMillis);
+    }
+  }
+
+  private static List<Claim> staleClaims(Part part, TurnOutcome outcome) {
+    return part.getClaimsList().stream()
+        .filter(claim -> outcome.getStaleList().contains(claim.getPattern()))
+        .toList();
   }
 
   private Part.Builder partOf(String key, Map<Integer, Part.Builder> parts) {

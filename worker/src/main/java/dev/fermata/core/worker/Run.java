@@ -366,6 +366,7 @@ final class Run {
       return;
     }
     if (conflictRetry.mustWaitToRead(finds)) {
+      permit.release();
       Consumer<Boolean> read = then(_ -> read(execution, finds, false));
       conflictRetry.awaitReading(() -> read.accept(true));
       return;

@@ -116,9 +116,11 @@ final class StoryRunner {
           request.setPrepare(
               request(who, "prepare", afterFirstWord(rest)).getPrepare().toBuilder()
                   .setAfter(attempt(words[0])));
-      case "queue-with" ->
+      case "queue-with", "queue-or-rewind" ->
           request.setTurn(
-              turn.setTeam(Long.parseLong(words[0])).setPart(part(afterFirstWord(rest))));
+              turn.setTeam(Long.parseLong(words[0]))
+                  .setMayRewindFirst(verb.endsWith("rewind"))
+                  .setPart(part(afterFirstWord(rest))));
       case "commit" -> request.setSettle(Messages.settle(attempt(who), position(rest)).getSettle());
       case "abort" -> request.setSettle(Messages.settle(attempt(who), null).getSettle());
       case "is-low-water" -> request.setSettle(Messages.lowWater(attempt(who)).getSettle());
@@ -169,7 +171,10 @@ final class StoryRunner {
       case FOUND -> rows(response.getFound().getRowsList());
       case PAGE -> rows(response.getPage().getRowsList());
       case CHECKED -> response.getChecked().getStaleCount() == 0 ? "true" : "false";
-      case TURN -> response.getTurn().getGranted() ? "go" : "no turn";
+      case TURN ->
+          response.getTurn().getGranted()
+              ? "go"
+              : response.getTurn().getStaleCount() > 0 ? "rewind first" : "no turn";
       case VERDICT, SUBSCRIPTION, CHANGES, CHANGED, CHANGED_CHANNELS, TICKETS, KIND_NOT_SET ->
           response.getVerdict().name().toLowerCase(Locale.ROOT);
     };

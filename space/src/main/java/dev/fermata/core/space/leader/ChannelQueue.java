@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contenders for one channel: those that wait, and those that have a turn.
  *
- * <p>Invariant: a contender is never delayed by a younger one, unless that shares the turn of an
- * older one. So the oldest contender proceeds on every channel, and the queues cannot deadlock.
+ * <p>Invariant: a contender is never delayed by a younger one, except by the one {@link Team} whose
+ * turn has begun, and which ends or lapses. So the oldest contender proceeds on every channel, and
+ * the queues cannot deadlock.
  */
 final class ChannelQueue {
   private final NavigableMap<Contender, ChannelPart> waiting =

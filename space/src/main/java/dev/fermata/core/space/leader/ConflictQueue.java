@@ -97,9 +97,13 @@ final class ConflictQueue {
               exclusiveMillis,
               reply);
       queueEntry.team = mayJoinATeam(turn, contested) ? turn.getTeam() : 0;
-      queueEntries.put(contender.getWorkflow(), queueEntry);
-      enter(queueEntry, QueueEntry.State.WAITING, waitMillis);
-      consider(queueEntry);
+      if (turn.getMayRewindFirst() && hasTimeToRewind(queueEntry)) {
+        reply.accept(TurnOutcome.newBuilder().addAllStale(stalePatterns(queueEntry)).build());
+      } else {
+        queueEntries.put(contender.getWorkflow(), queueEntry);
+        enter(queueEntry, QueueEntry.State.WAITING, waitMillis);
+        consider(queueEntry);
+      }
     }
     advance();
   }
@@ -111,6 +115,13 @@ final class ConflictQueue {
         && contested.size() == 1
         && contested.getFirst().takes()
         && contested.getFirst().puts();
+  }
+
+  /** Rewinds are most of a turn's work, and outside the turns all lanes can do them at once. */
+  private boolean hasTimeToRewind(QueueEntry newcomer) {
+    return newcomer.team != 0
+        && channelQueues.containsKey(newcomer.contested.getFirst().channel())
+        && wouldBeOvertaken(newcomer);
   }
 
   boolean isEmpty() {
@@ -224,7 +235,7 @@ final class ConflictQueue {
 
   /** The contender whose exclusive turn it is, and the waiters that may share it. */
   private List<QueueEntry> teamOf(QueueEntry first) {
-    if (first.team == 0 || !queueOf(first).team.isEmpty()) {
+    if (first.team == 0) {
       return List.of(first);
     }
     var others =
@@ -233,8 +244,7 @@ final class ConflictQueue {
             .limit(MAX_WAITERS_SEARCHED)
             .map(waiter -> requireNonNull(queueEntries.get(waiter.getWorkflow())))
             .filter(other -> other.team == first.team && other != first && wouldBeOvertaken(other));
-    return Stream.concat(Stream.of(first), others.limit(queueOf(first).team.nextSize() - 1))
-        .toList();
+    return Stream.concat(Stream.of(first), others.limit(Team.MAX_SIZE - 1)).toList();
   }
 
   private void giveTurn(List<QueueEntry> team) {
@@ -242,7 +252,8 @@ final class ConflictQueue {
     var turn =
         TeamTurn.newBuilder()
             .setChannel(first.contested.getFirst().channel())
-            .setFirst(first.contender.getWorkflow())
+            .setFirst(first.contender)
+            .setMembers(team.size())
             .build();
     queueOf(first).team.begin(first.contender, deadlines.millis());
     for (var member : team) {
@@ -293,6 +304,7 @@ final class ConflictQueue {
   private boolean mustWait(QueueEntry queueEntry, ChannelPart channelPart, boolean exclusive) {
     var channelQueue = requireNonNull(channelQueues.get(channelPart.channel()));
     return isKeptBack(queueEntry.contender, channelPart, false)
+        || (exclusive && !channelQueue.team.isEmpty())
         || (exclusive && channelQueue.isBehindShared(queueEntry.contender, channelPart));
   }
 

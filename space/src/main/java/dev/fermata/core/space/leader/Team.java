@@ -9,15 +9,10 @@ import java.util.TreeMap;
  * The contenders that share one exclusive turn on a channel. Their worker runs each on what the one
  * before it has staged, and their home commits them as a chain. So a counter takes a few replicated
  * writes for a whole team, and not for each commit.
- *
- * <p>A team may be twice as large as the part of the last one that got its holds, as in TCP's slow
- * start. So little is wasted on programs that cannot form chains, or on a worker that is slow.
  */
 final class Team {
-  private static final int MIN_SIZE = 2;
-
-  /** Their rewinds come to one lane at once, and its other work waits for them. */
-  private static final int MAX_SIZE = 128;
+  /** Their commits come to one lane at once, and its other work waits for them. */
+  static final int MAX_SIZE = 128;
 
   /** Those that have yet to get their holds. */
   final Map<Contender, ChannelPart> members = new TreeMap<>(QueueEntry.OLDEST_FIRST);
@@ -25,25 +20,18 @@ final class Team {
   /** The team keeps this one's place among all contenders, until its last member is done. */
   private Contender oldest = Contender.getDefaultInstance();
 
-  private int granted;
   private long progressedAtMillis;
 
   boolean isEmpty() {
     return members.isEmpty();
   }
 
-  int nextSize() {
-    return Math.clamp(2L * granted, MIN_SIZE, MAX_SIZE);
-  }
-
   void begin(Contender first, long nowMillis) {
     oldest = first;
-    granted = 0;
     progressedAtMillis = nowMillis;
   }
 
   void onGranted(long nowMillis) {
-    granted++;
     progressedAtMillis = nowMillis;
   }
 
