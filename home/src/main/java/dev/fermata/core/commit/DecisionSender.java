@@ -68,10 +68,8 @@ final class DecisionSender {
   /** Sends the decision of an attempt that has one. */
   void send(Participant participant) {
     unsent.add(participant);
-    if (!router.isCombining()) {
-      sendNext();
-    } else if (sending == null && unsent.size() == 1) {
-      router.soon(this::sendNext); // The same log entry may decide the rest of its hold.
+    if (sending == null && unsent.size() == 1) {
+      router.soon(this::sendNext); // The same log entry may decide more.
     }
   }
 
@@ -94,6 +92,9 @@ final class DecisionSender {
       changes += Math.max(1, participant.changes);
       var decision = Objects.requireNonNull(participant.commit().decision);
       batch.addDecisions(decision);
+      if (participant.commit().attempt.getContender().getConflicts() > 0) {
+        batch.setUrgent(true);
+      }
       boolean expected = unsettled.remove(decision.getAttempt());
       invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
     }

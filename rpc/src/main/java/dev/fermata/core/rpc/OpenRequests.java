@@ -35,7 +35,7 @@ final class OpenRequests {
 
   private static final int PROMPT_REDIRECTS = 2;
 
-  final Combiner combiner;
+  private final Combiner combiner;
 
   private final Owner self;
   private final int lane;
@@ -247,8 +247,8 @@ final class OpenRequests {
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
     // A settle may wait for a batch, since its commit has been acknowledged already.
     var space = ask.request.getSpace();
-    packet.setBatched(space.hasSettle());
-    if (space.hasSettle() || (space.hasCheck() && !space.getCheck().hasPosition())) {
+    packet.setBatched(space.hasSettle() && !space.getSettle().getUrgent());
+    if (packet.getBatched() || (space.hasCheck() && !space.getCheck().hasPosition())) {
       packet.setDelayMillis(leaders.advisedDelayMillis(ask.group));
     }
     post.accept(node, packet.setRequest(ask.requestAt(loop.millis())).build());
