@@ -30,6 +30,8 @@ Direct links save up to four of an ack's sixteen hops, and cost 27% more writes.
 | Turns 0.6 ms apart, for 0.25 | | | CPU −1% ±5, rate −4% ±5 |
 | Turns 1 ms apart, and syncs 1.5 | CPU −6% ±7, rate −9% ±7 | | |
 
+With pinned lanes on eight cores, seven windows each, syncs 0.5 ms apart cost +5% ±7 of CPU against 1.5, at the same wait. Syncs 3 ms apart saved 2% ±7, and added 2.3 ms to the median.
+
 The first column is too noisy to rank its rows. We took the syncs, which the other run and the earlier study both show. Their window now grows with the lanes' use, as the wait for a lane does, and is unchanged up to a use of one half. The turns' window stays.
 
 ## One stream for many shards
@@ -57,3 +59,23 @@ Not built, because its bound is far from the half that we wanted. Three clusters
 
 At 25 a second nothing is batched, so a purchase has its 15 syncs and about 35 packets however many lanes there are. An idle cluster's cost is its heartbeats and pings, and the ticks of 25 ms by which it finds a dead node within 125 ms.
 In a profile of three real nodes, sending and receiving those and sleeping between them had half of the lanes' time, the ticks a quarter, and ZGC's director a tenth as much again. Halving either figure therefore means finding failures later.
+
+## What stands in the way
+
+With pinned lanes, the lanes are the limit: they take 1.2 to 1.7 ms a purchase at a median wait of 15 to 20 ms, by the state of the host. Nine lanes at 85% need 0.95 ms for 8,000 a second.
+
+| Of all CPU, in one profile of saturated nodes | % |
+| --- | --- |
+| The workflow's own path: interpreter, JSON, worker, calls, home, commit, router and gateway | 44 |
+| HTTP/2 | 6 |
+| Raft, frames and encoding commands | 9 |
+| The loop, and the kernel's sockets and wake-ups | 12 |
+| RocksDB: lookups on the lanes 3, and the rest off them 6 | 9 |
+| The log's thread | 11 |
+| The collector, and other threads | 8 |
+
+No method has over 3.5%, and those that come closest are system calls. With the smaller batches of a shorter wait, sockets, wake-ups and syncs grow to a third. What we would try next:
+
+1. **Even out the lanes.** In one run the busiest used 91% of its core while others used 77%. The hot item's shard, the positions and the clients' few connections all land where they happen to.
+2. **Compress a diff once, and off the lanes.** Between hosts each link compresses it for itself. By LZ4's speed in the log that is 1.5% of the lanes, and two stalls of 2 ms for each save. Loopback does not show it.
+3. **Fewer lookups of absent keys.** One costs 20 to 25 µs, since it asks the filter of each of six sorted runs.

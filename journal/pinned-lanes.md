@@ -45,3 +45,7 @@ Three real nodes of two lanes on eight cores, with 80 in flight, switched betwee
 | By the rule | 3,469; 3,639; 3,331; 3,371; 4,212 | 16 to 20 | 86; 56; 87; 49; 54 | 1,691 | 58 |
 
 The machine was busy with other work, and the driver had a single core.
+
+The log's thread waits about 0.15 ms a sync for the spare core. Letting it use the lanes' cores too changed neither that nor the rate, and made the lanes wait again.
+
+**Not measured:** what pinning does to a cold start, kernels older than 6.12, and machines whose network interrupts land on the lanes' cores.

@@ -31,8 +31,9 @@ final class CoreClaims implements AutoCloseable {
     file = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
   }
 
-  /** Claims a core for each lane, the one that it prefers if possible, or else claims none. */
+  /** Replaces the claims by a core for each lane, if possible the one it prefers, or by none. */
   List<Integer> claim(List<Integer> preferred, Set<Integer> allowed) throws IOException {
+    release();
     var free = new TreeSet<>(unclaimed(allowed));
     int left = free.size() - preferred.size();
     if (left * LANES_FOR_A_SPARE_CORE < allowed.size() - left) {

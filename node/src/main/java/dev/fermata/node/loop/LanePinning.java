@@ -104,9 +104,13 @@ public final class LanePinning {
       var pinning = new LanePinning(new LinuxMachine(lanes, sharedFolder.call().resolve("cores")));
       while (true) {
         Thread.sleep(PERIOD);
-        pinning.step(isBusy.getAsBoolean());
+        try {
+          pinning.step(isBusy.getAsBoolean());
+        } catch (OutOfMemoryError _) {
+          // A program has filled the heap, and will be stopped. The next step places all anew.
+        }
       }
-    } catch (Exception refusal) {
+    } catch (Exception | OutOfMemoryError refusal) {
       LOG.info("The lanes are not pinned to cores: {}", refusal.toString());
     }
   }
@@ -177,9 +181,9 @@ public final class LanePinning {
     if (pinnedPeriods >= PERIODS_UNTIL_LOGGED) {
       LOG.info("The lanes are no longer pinned to cores, since {}", why);
     }
+    machine.place(List.of(), machine.allowedCores());
     pinnedPeriods = 0;
     laneCores = List.of();
-    machine.place(laneCores, machine.allowedCores());
     try {
       machine.release();
     } catch (IOException e) {
