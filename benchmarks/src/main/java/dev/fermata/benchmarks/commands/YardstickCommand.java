@@ -50,6 +50,10 @@ final class YardstickCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--windows must be at least 2, --in-flight at least 1, and --warm-up at least 0.");
     }
+    if (traffic.traffic().reads() > 0 || traffic.traffic().rejections() > 0) {
+      throw new IllegalArgumentException(
+          "The yardstick makes only purchases that commit. Leave out --reads and --rejections.");
+    }
     var terms =
         new Yardstick.Terms(
             base,

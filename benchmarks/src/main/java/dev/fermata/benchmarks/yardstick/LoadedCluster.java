@@ -31,7 +31,6 @@ import java.util.stream.Stream;
  * submission and their call to the approver. That keeps the nodes saturated, whatever their speed.
  */
 final class LoadedCluster implements AutoCloseable {
-  private static final long APPROVAL_MICROS = 1_000_000;
   private static final Duration STARTING = Duration.ofSeconds(60);
 
   /** About the share of a purchase's work that comes before its call to the approver. */
@@ -39,6 +38,7 @@ final class LoadedCluster implements AutoCloseable {
 
   final ProcessThreads threads;
 
+  private final long approvalMicros;
   private final Process process;
   private final List<Client> nodes;
   private final Stubs stubs;
@@ -54,6 +54,7 @@ final class LoadedCluster implements AutoCloseable {
   LoadedCluster(
       Build build, Path folder, int firstPort, List<Integer> cores, int shards, Traffic traffic)
       throws IOException {
+    approvalMicros = traffic.approvalMillis() * 1000;
     process = build.startNodes(folder, firstPort, cores);
     threads = new ProcessThreads(process.pid());
     var urls = ThreeNodes.urls(firstPort).stream().map(URI::create).toList();
@@ -110,7 +111,7 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   private void submit() {
-    long approvalAt = Clock.LOCAL.now() + APPROVAL_MICROS;
+    long approvalAt = Clock.LOCAL.now() + approvalMicros;
     var id = Due.stamp(market.nextId(), approvalAt);
     var _ =
         driver
