@@ -45,7 +45,7 @@ public final class RollingUpgrade {
       int format = step == trial - 1 ? Formats.NEWEST : NEXT;
       clients.later("an upgrade", times[step] + step, () -> install(node, format));
     }
-    long end = millis + times.length + random.between(0, MAX_DELAY_MILLIS);
+    int end = millis + times.length + random.between(0, MAX_DELAY_MILLIS);
     clients.later("the end of the upgrade", end, this::finish);
   }
 
