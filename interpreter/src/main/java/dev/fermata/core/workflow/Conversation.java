@@ -195,14 +195,15 @@ public final class Conversation {
       present = SerialOrder.later(present, readAt);
       dated = dated.toBuilder().setReadAt(readAt).build();
     }
-    if (!mayHoldAReply(match, finding)) {
-      return dated;
+    if (mayHoldAReply(match, finding)) {
+      var cameAt = pages.cameBy(match.wants(), finding, match::mayCarryAReply);
+      dated = dated.toBuilder().setReplyTo(admit(branch, match, finding, cameAt)).build();
     }
-    var cameAt =
-        finding.getPicksCount() == 0
-            ? pages.countedBy(match.wants().getFirst().pattern())
-            : pages.cameBy(match.wants(), finding, match::mayCarryAReply);
-    return dated.toBuilder().setReplyTo(admit(branch, match, cameAt)).build();
+    if (dated.getReplyTo() == 0 && guard.isBehind()) {
+      // Further copies of a tuple without fields bring no new value.
+      guard.noteNewData(pages.cameBy(match.wants(), finding, it -> !match.takesBareCopies(it)));
+    }
+    return dated;
   }
 
   /**
@@ -210,10 +211,10 @@ public final class Conversation {
    *
    * @param putAt when the last of them was put, or null if that is unknown
    */
-  long admit(Branch branch, Wait.Matching match, @Nullable Position putAt) {
+  long admit(Branch branch, Wait.Matching match, Finding finding, @Nullable Position putAt) {
     boolean isUndated = state.getPredatesPositions() && Position.getDefaultInstance().equals(putAt);
     var cameAt = isUndated ? null : putAt;
-    guard.admitTuples(branch, match, cameAt);
+    guard.admitTuples(branch, match, finding, cameAt);
     long replyTo = 0;
     for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
       if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
@@ -247,7 +248,7 @@ public final class Conversation {
   /** Notes the answer of a call or timer, before it is journaled. The guard may refuse it. */
   void answering(Branch branch, Intent call, Answer answer) {
     if (isPosted(call, answer)) {
-      guard.admitPost(branch, call);
+      guard.admitPost(branch, call, answer);
       noteReply();
     }
     if (call.getKind() == Intent.Kind.TIMER || isPosted(call, answer)) {

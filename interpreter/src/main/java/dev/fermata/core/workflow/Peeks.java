@@ -6,6 +6,8 @@ import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Event;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
@@ -92,7 +94,7 @@ final class Peeks {
       }
       seen.setPeeked(recorded.getPeeked()).setReplyTo(recorded.getReplyTo());
     } else if (remembered != null) {
-      seen.setPeeked(remembered).setReplyTo(admitAgain(branch, peek));
+      seen.setPeeked(remembered).setReplyTo(admitAgain(branch, peek, remembered));
     } else {
       read(branch, peek, seen);
     }
@@ -139,7 +141,7 @@ final class Peeks {
       seen.setPeeked(finding.getPicks(0).getTuple());
     }
     if (interpreter.conversation().mayHoldAReply(match, finding)) {
-      seen.setReplyTo(interpreter.conversation().admit(branch, match, cameAt));
+      seen.setReplyTo(interpreter.conversation().admit(branch, match, finding, cameAt));
     }
     if (seen.getReplyTo() > 0) {
       calls.updateMemo(
@@ -148,14 +150,15 @@ final class Peeks {
   }
 
   /** A tuple that was a reply in an earlier run is judged again by when it was put. */
-  private long admitAgain(Branch branch, Wait.Peeking peek) {
+  private long admitAgain(Branch branch, Wait.Peeking peek, ByteString tuple) {
     var date = calls.answerTo(keyOfTheDate(peek));
     if (date == null) {
       return 0;
     }
     var body = date.getBody();
     var cameAt = body.isEmpty() ? null : Stored.parse(Position.parser(), body.toByteArray());
-    return interpreter.conversation().admit(branch, peek.asMatch(), cameAt);
+    var finding = Finding.newBuilder().addPicks(SeenCopies.newBuilder().setTuple(tuple)).build();
+    return interpreter.conversation().admit(branch, peek.asMatch(), finding, cameAt);
   }
 
   /** The memo that says when a peeked reply was put. It is empty if that is unknown. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.Doubt;
@@ -9,9 +10,12 @@ import dev.fermata.core.schema.MessageRange;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +203,11 @@ public final class ReplyGuard {
 
   void admitMessage(Branch branch, String mailbox, int number) {
     if (isGuarding() && !repeatsAReply()) {
-      boolean isUnread = contains(state.getDoubt().getUnreadList(), mailbox, number);
+      var message = Objects.requireNonNull(interpreter.calls().message(mailbox, number));
+      boolean isUnread =
+          contains(state.getDoubt().getUnreadList(), mailbox, number)
+              || (precedesTheData(message)
+                  && !contains(state.getDoubt().getOlderList(), mailbox, number));
       refuseIf(isUnread || isInDoubt(), isUnread, branch, "a message to " + mailbox);
     }
   }
@@ -207,22 +215,23 @@ public final class ReplyGuard {
   /**
    * An answer belongs to its request, so that of a deed which this run has sent is never in doubt.
    */
-  void admitPost(Branch branch, Intent deed) {
-    if (isGuarding() && !repeatsAReply()) {
-      boolean isOld = oldCalls.wasOut(deed.getCall());
-      refuseIf(isOld && isInDoubt(), false, branch, "the answer to " + Descriptions.subject(deed));
+  void admitPost(Branch branch, Intent deed, Answer answer) {
+    if (isGuarding() && !repeatsAReply() && oldCalls.wasOut(deed.getCall())) {
+      boolean isUnread = precedesTheData(answer);
+      refuseIf(
+          isUnread || isInDoubt(), isUnread, branch, "the answer to " + Descriptions.subject(deed));
     }
   }
 
   /**
    * @param cameAt when the last of them was put, or null if that is unknown
    */
-  void admitTuples(Branch branch, Wait.Matching match, @Nullable Position cameAt) {
+  void admitTuples(Branch branch, Wait.Matching match, Finding finding, @Nullable Position cameAt) {
     if (!isGuarding() || repeatsAReply()) {
       return;
     }
     var doubt = state.getDoubt();
-    boolean isData = isData(match);
+    boolean isData = isData(match) && hasFoundBefore(match, finding);
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
     if (readsAgain(match)
@@ -235,9 +244,38 @@ public final class ReplyGuard {
     refuseIf(isUnread || isInDoubt(), isUnread, branch, "a tuple on " + match.subject());
   }
 
+  /**
+   * Notes when the tuples were put that a retry reads while it is behind. If it has had to wait for
+   * them, a reply may have come meanwhile.
+   */
+  void noteNewData(@Nullable Position putAt) {
+    var doubt = state.getDoubt();
+    if (putAt != null && doubt.hasRetriedAt()) {
+      state.getDoubtBuilder().setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), putAt));
+    }
+  }
+
+  /** Whether a reply came after what a retry has unsaid, and before the data that it has read. */
+  private boolean precedesTheData(Answer reply) {
+    var doubt = state.getDoubt();
+    return reply.hasCameAt()
+        && SerialOrder.isBefore(doubt.getSaidAfter(), reply.getCameAt())
+        && SerialOrder.isBefore(reply.getCameAt(), doubt.getRetriedAt());
+  }
+
   /** Whether a retry makes this match before it has said anything, as the run before it did. */
   boolean readsAgain(Wait.Matching match) {
     return isData(match) && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut();
+  }
+
+  /** A channel may hold both data and replies, so only what the retry has read as data is that. */
+  private boolean hasFoundBefore(Wait.Matching match, Finding finding) {
+    var claims = interpreter.channels().claims();
+    return finding.getPicksCount() == 0
+        ? claims.needsSomeOf(match.wants().getFirst().pattern())
+        : finding.getPicksList().stream()
+            .map(it -> Patterns.exactly(match.wants().get(it.getWant()).channel(), it.getTuple()))
+            .allMatch(claims::needsSomeOf);
   }
 
   private boolean isData(Wait.Matching match) {
@@ -361,7 +399,11 @@ public final class ReplyGuard {
               && (terms.hasPosition() || (wasBehind && state.getDoubt().getKnowsDataChannels()));
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
-        doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels();
+        doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels().clearOlder();
+        for (var mailbox : interpreter.calls().mailboxes()) {
+          int until = interpreter.mailroom().deliveredTo(mailbox);
+          doubt.addOlderBuilder().setMailbox(mailbox).setUntil(until);
+        }
       }
       if (terms != null) {
         var data = new LinkedHashSet<>(doubt.getDataChannelsList());

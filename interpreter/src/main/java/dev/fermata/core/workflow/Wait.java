@@ -43,16 +43,19 @@ public sealed interface Wait {
       return Want.firstShared(wants) != null;
     }
 
-    boolean takesFromSpace() {
-      return wants.stream().anyMatch(it -> it.shared() && it.takes());
-    }
-
     /** Whether this want is for committed tuples whose channel is not declared as stock. */
     boolean mayCarryAReply(int want) {
       return wants.get(want).shared()
           && form != Form.RESERVED
           && !asked.isEmpty()
           && !asked.get(want).pattern().channel().isStock();
+    }
+
+    /** Whether this want takes so many copies of a tuple without fields. */
+    boolean takesBareCopies(int want) {
+      return wants.get(want).verb() == Want.Verb.TAKE
+          && !asked.isEmpty()
+          && asked.get(want).pattern().channel().type().getRecordComponents().length == 0;
     }
 
     /** Whether any want is for committed tuples whose channel is not declared as stock. */

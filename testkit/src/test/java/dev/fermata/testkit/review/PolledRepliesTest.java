@@ -23,6 +23,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reply binds a workflow however it is found, and nothing else makes a timer early. */
@@ -105,6 +106,38 @@ class PolledRepliesTest {
     skip(HOUR);
     assertThat(boss.requests()).containsExactly(new Amount(900), new Amount(90_000));
     approve();
+
+    assertDoubtsAReply(run);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"read,0", "take,0", "read apart,0", "take apart,0", "read,1", "read apart,1"})
+  void aYesOnTheChannelOfThePriceBuysAtNoOtherPrice(String how, int hoursUntilTheChange) {
+    start("sharesAChannel", how);
+    cluster.put(how.endsWith("apart") ? Polls.SIGNATURES : PRICE, new Amount(0));
+    skip(HOUR.multipliedBy(hoursUntilTheChange));
+    replace(PRICE, 900, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tuple", "message", "post"})
+  void aYesThatComesWhileThereIsNoPriceBuysAtNoLaterOne(String how) {
+    var signer = cluster.stub(Polls.SIGN, Text.class);
+    start("waitsForAYes", how);
+    var signature = how.equals("post") ? signer.next() : null;
+    cluster.take(PRICE, new Amount(900), 1);
+    skip(MINUTE);
+    if (signature != null) {
+      signature.answer(YES);
+    } else if (how.equals("tuple")) {
+      cluster.put(OK, YES);
+    } else {
+      run.send(DECIDE, "yes", YES);
+    }
+    skip(MINUTE);
+    cluster.put(PRICE, new Amount(90_000));
 
     assertDoubtsAReply(run);
   }

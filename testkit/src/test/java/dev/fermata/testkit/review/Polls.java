@@ -3,6 +3,7 @@ package dev.fermata.testkit.review;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Is;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
@@ -20,6 +21,7 @@ final class Polls {
   static final Text YES = new Text("yes");
 
   static final Channel<Amount> PRICE = Channels.named("prices", Amount.class).at("chair");
+  static final Channel<Amount> SIGNATURES = Channels.named("prices", Amount.class).at("signed");
   static final Channel<Amount> RATE = Channels.named("rates", Amount.class).at("euro");
   static final Channel<Amount> LEASE = Channels.named("leases", Amount.class).at("desk");
   static final Channel<Text> OWNER = Channels.named("owners", Text.class).at("desk");
@@ -29,6 +31,7 @@ final class Polls {
   static final Mailbox<Text, Text> DECIDE = Mailbox.of("decide", Text.class, Text.class);
 
   static final Operation<Text, Text> MAIL = Operation.of("mail", "send", Text.class).keyed();
+  static final Operation<Text, Text> SIGN = Operation.of("boss", "sign", Text.class).keyed();
   static final Operation<Amount, Amount> ASK = Operation.of("boss", "ask", Amount.class).question();
 
   private Polls() {}
@@ -139,6 +142,33 @@ final class Polls {
     return flow.read(LEASE).cents() > 0
         ? listensForAnHour(flow, how)
         : flow.receive(DECIDE).body().text();
+  }
+
+  /** Its yes is the amount 0, on a channel of the same name as the price's, or on that very one. */
+  @Workflow
+  static long sharesAChannel(Flow flow, Text how) {
+    var price = flow.read(PRICE.where(Amount::cents, Is.above(0L)));
+    flow.call(MAIL, new Text("please"));
+    flow.sleep(HOUR);
+    var yes = (how.text().endsWith("apart") ? SIGNATURES : PRICE).where(Amount::cents, 0L);
+    var _ = how.text().startsWith("take") ? flow.take(yes) : flow.read(yes);
+    flow.sleep(HOUR);
+    return price.cents();
+  }
+
+  /** Its listener is blocked on the space, so each change is noticed at once. */
+  @Workflow
+  static long waitsForAYes(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    var listener = flow.fork(branch -> branch.read(NODS));
+    if (how.text().equals("post")) {
+      flow.call(SIGN, new Text("please"));
+    } else {
+      flow.call(MAIL, new Text("please"));
+      flow.await(how.text().equals("tuple") ? OK.take() : DECIDE.next());
+    }
+    listener.cancel();
+    return price.cents();
   }
 
   @Workflow

@@ -39,6 +39,12 @@ public final class Claims {
     return byPattern.values().stream().limit(most).map(Grounded::getClaim).toList();
   }
 
+  /** Whether an earlier match has found tuples of this very pattern. */
+  public boolean needsSomeOf(Pattern pattern) {
+    var known = byPattern.get(pattern);
+    return known != null && known.getClaim().getMin() > 0;
+  }
+
   public boolean hasUnchecked() {
     return unchecked;
   }

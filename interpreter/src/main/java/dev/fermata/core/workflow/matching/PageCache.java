@@ -318,10 +318,14 @@ public final class PageCache {
   }
 
   /**
-   * A position by which the committed tuples that these wants have picked were put, or null if that
-   * is not known.
+   * A position by which the committed tuples that these wants have picked or counted were put, or
+   * null if that is not known.
    */
   public @Nullable Position cameBy(List<Want> wants, Finding finding, IntPredicate counts) {
+    if (finding.getPicksCount() == 0 && finding.getCount() > 0) {
+      var total = totals.get(wants.getFirst().pattern());
+      return total == null ? null : total.lastPut();
+    }
     var latest = Position.getDefaultInstance();
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
@@ -334,12 +338,6 @@ public final class PageCache {
       }
     }
     return latest;
-  }
-
-  /** A position by which all was put that a count has covered, or null if that is not known. */
-  public @Nullable Position countedBy(Pattern pattern) {
-    var total = totals.get(pattern);
-    return total == null ? null : total.lastPut();
   }
 
   /**

@@ -56,10 +56,6 @@ public record Want(
     return new Want(alternative, Verb.EXISTS, pattern, shared, copies, digest);
   }
 
-  boolean isForAll() {
-    return verb == Verb.TAKE_ALL || verb == Verb.READ_ALL;
-  }
-
   public boolean takes() {
     return verb == Verb.TAKE || verb == Verb.TAKE_ALL;
   }
