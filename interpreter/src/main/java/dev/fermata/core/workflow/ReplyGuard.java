@@ -13,9 +13,10 @@ import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,10 +232,12 @@ public final class ReplyGuard {
       return;
     }
     var doubt = state.getDoubt();
-    boolean isData = isData(match) && hasFoundBefore(match, finding);
+    boolean wasFalse = !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
+    boolean isData = wasFalse || (isData(match) && hasFoundBefore(match, finding));
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
     if (readsAgain(match)
+        || (isSilent && wasFalse)
         || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
         || (isData && isOlder && match.onlyRead() != null)
         || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
@@ -263,9 +266,11 @@ public final class ReplyGuard {
         && SerialOrder.isBefore(reply.getCameAt(), doubt.getRetriedAt());
   }
 
-  /** Whether a retry makes this match before it has said anything, as the run before it did. */
+  /** Whether a retry reads this before it has said anything, as the run before it did. */
   boolean readsAgain(Wait.Matching match) {
-    return isData(match) && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut();
+    return isData(match)
+        && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut()
+        && !state.getDoubt().getEmptyLooksList().contains(match.digest());
   }
 
   /** A channel may hold both data and replies, so only what the retry has read as data is that. */
@@ -400,15 +405,14 @@ public final class ReplyGuard {
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
         doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels().clearOlder();
+        doubt.clearFalseMatches().clearEmptyLooks();
         for (var mailbox : interpreter.calls().mailboxes()) {
           int until = interpreter.mailroom().deliveredTo(mailbox);
           doubt.addOlderBuilder().setMailbox(mailbox).setUntil(until);
         }
       }
       if (terms != null) {
-        var data = new LinkedHashSet<>(doubt.getDataChannelsList());
-        data.addAll(terms.getDataChannelsList());
-        doubt.clearDataChannels().addAllDataChannels(data);
+        addData(doubt, terms);
       }
       if (terms != null && unsays) {
         doubt.setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), terms.getPosition()));
@@ -416,6 +420,21 @@ public final class ReplyGuard {
     }
     noteShown();
     catchUp();
+  }
+
+  private static void addData(Doubt.Builder doubt, RetryTerms terms) {
+    var channels = union(doubt.getDataChannelsList(), terms.getDataChannelsList());
+    var empty = union(doubt.getEmptyLooksList(), terms.getEmptyLooksList());
+    // An empty look may find what has come only if the latest review has begun the retry there.
+    var kept = new ArrayList<>(doubt.getFalseMatchesList());
+    kept.removeIf(it -> terms.hasPosition() && empty.contains(it));
+    doubt.clearDataChannels().addAllDataChannels(channels);
+    doubt.clearEmptyLooks().addAllEmptyLooks(empty);
+    doubt.clearFalseMatches().addAllFalseMatches(union(kept, terms.getFalseMatchesList()));
+  }
+
+  private static <T> List<T> union(List<T> some, List<T> more) {
+    return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 
   private void noteMessages(RetryTerms terms) {

@@ -39,6 +39,7 @@ final class Rereading implements Replay.Reader {
   record Change(
       Location where,
       String channel,
+      int digest,
       @Nullable ChannelId read,
       boolean hasTimedOut,
       Finding was,
@@ -176,6 +177,12 @@ final class Rereading implements Replay.Reader {
     var match = reader.match();
     boolean hasTimedOut = match.hasExpired() && was.getAlternative() == 0;
     return new Change(
-        reader.branch().location(), match.subject(), match.onlyRead(), hasTimedOut, was, now);
+        reader.branch().location(),
+        match.subject(),
+        match.digest(),
+        match.onlyRead(),
+        hasTimedOut,
+        was,
+        now);
   }
 }

@@ -245,11 +245,17 @@ public final class Review {
    */
   private Ruling.Builder retry(long match, @Nullable Replay foreseen) {
     var terms = RetryTerms.newBuilder().setPosition(present);
-    var data = timeline.dataChannelsFrom(match);
-    compared.changes.values().stream()
-        .filter(it -> !it.hasTimedOut() && it.was().getPicksCount() > 0)
-        .forEach(it -> data.add(it.channel()));
-    terms.addAllDataChannels(data).setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
+    var data = timeline.dataFrom(match);
+    data.stream().map(Timeline.Read::channel).distinct().forEach(terms::addDataChannels);
+    var empty = data.stream().filter(Timeline.Read::isEmpty);
+    empty.map(Timeline.Read::digest).distinct().forEach(terms::addEmptyLooks);
+    for (var change : compared.changes.entrySet()) {
+      var it = change.getValue();
+      if (!it.hasTimedOut() && (it.was().getPicksCount() > 0 || change.getKey() == match)) {
+        terms.addDataChannels(it.channel()).addFalseMatches(it.digest());
+      }
+    }
+    terms.setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
     terms.addAllMessages(timeline.messagesAfter(match));
     if (foreseen != null && terms.getMessagesCount() > 0) {
       terms.addAllForeseenReads(foreseen.readsFrom(match));

@@ -7,12 +7,10 @@ import dev.fermata.core.schema.MessageRange;
 import dev.fermata.core.schema.journal.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class Timeline {
   private record Delivery(String mailbox, int number) {}
 
+  /**
+   * A match on the space.
+   *
+   * @param channel empty if a wait has missed its tuple. If that comes later, it may be a reply
+   * @param said what the run had said by then
+   */
+  record Read(String channel, int digest, boolean isEmpty, long said) {}
+
   private final Interpreter interpreter;
   private final NavigableMap<Long, Delivery> deliveries = new TreeMap<>();
   private final NavigableMap<Long, ByteString> repliesToMessages = new TreeMap<>();
-
-  /** For each match on the space, its channel if it was data, and what the run had said by then. */
-  private final NavigableMap<Long, Map.Entry<String, Long>> reads = new TreeMap<>();
+  private final NavigableMap<Long, Read> reads = new TreeMap<>();
 
   /** The highest `reply_to` among the plain reads of each channel. */
   private final Map<ChannelId, Long> repliesByReading = new HashMap<>();
@@ -150,18 +154,12 @@ final class Timeline {
     return List.copyOf(repliesToMessages.tailMap(match, false).values());
   }
 
-  /** The channels that the run has read from this match on, before it said anything more. */
-  Set<String> dataChannelsFrom(long match) {
-    var channels = new LinkedHashSet<String>();
-    var later = reads.tailMap(match, true).values();
-    Long saidAtMatch = null;
-    for (var read : later) {
-      saidAtMatch = saidAtMatch == null ? read.getValue() : saidAtMatch;
-      if (read.getValue().equals(saidAtMatch) && !read.getKey().isEmpty()) {
-        channels.add(read.getKey());
-      }
-    }
-    return channels;
+  /** What the run has read as data from this match on, before it said anything more. */
+  List<Read> dataFrom(long match) {
+    var later = reads.tailMap(match, true);
+    return later.values().stream()
+        .filter(it -> it.said() == later.firstEntry().getValue().said() && !it.channel().isEmpty())
+        .toList();
   }
 
   private void noteAnswer(long event, Intent call) {
@@ -178,11 +176,10 @@ final class Timeline {
       return;
     }
     noteLook(match);
-    // What a wait has missed is no data. If it comes later, it may be a reply.
-    boolean hasMissed =
-        Inputs.listens(match) && (match.hasExpired() || next.getFinding().getPicksCount() == 0);
-    reads.put(event, Map.entry(hasMissed ? "" : match.subject(), said));
     var finding = next.getFinding();
+    boolean isEmpty = finding.getPicksCount() == 0 && finding.getCount() == 0;
+    boolean hasMissed = Inputs.listens(match) && (match.hasExpired() || isEmpty);
+    reads.put(event, new Read(hasMissed ? "" : match.subject(), match.digest(), isEmpty, said));
     var read = match.onlyRead();
     if (finding.hasReplyTo() && read != null) {
       repliesByReading.merge(read, finding.getReplyTo(), Math::max);

@@ -142,6 +142,25 @@ class PolledRepliesTest {
     assertDoubtsAReply(run);
   }
 
+  @ParameterizedTest
+  @CsvSource({"take,false", "take,true", "count,false", "count,true", "unit,true"})
+  void aLoopThatLooksBeforeItAsksBuysAtNoOtherPrice(String how, boolean seesTheYesFirst) {
+    start("looksBeforeItAsks", how);
+    var question = boss.next();
+    approve();
+    if (seesTheYesFirst) {
+      question.answer(new Amount(0));
+      skip(MINUTE);
+      assertWaits(run);
+      replace(PRICE, 900, 90_000);
+    } else {
+      replace(PRICE, 900, 90_000);
+      question.answer(new Amount(0));
+    }
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
   @Test
   void aPeekThatARetryRepeatsIsStillAReply() {
     start("peeksAfterAnotherMatch", "");

@@ -59,6 +59,18 @@ final class Polls {
   }
 
   @Workflow
+  static long looksBeforeItAsks(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    while (!isApproved(flow, how)) {
+      flow.call(ASK, new Amount(0));
+      flow.count(RATE); // A new claim has all of them checked before the sleep.
+      flow.sleep(HOUR);
+    }
+    flow.sleep(HOUR);
+    return price.cents();
+  }
+
+  @Workflow
   static long looksOnce(Flow flow, Text how) {
     var price = flow.read(PRICE);
     flow.call(MAIL, new Text("please"));

@@ -26,7 +26,7 @@ public final class Accounts {
 
   public record Declared(boolean covered, List<Long> coins) {}
 
-  private static final Channels<Coin> COINS = Channels.named("coins", Coin.class);
+  private static final Channels<Coin> COINS = Channels.named("coins", Coin.class).asStock();
   private static final Channels<Coin> FORGERIES = Channels.named("forgeries", Coin.class);
 
   private Accounts() {}
