@@ -1,7 +1,7 @@
 # Fewer messages and less breadth around a commit
 
-**Routing, the front end, the commit, positions and the space are an eighth of a purchase's CPU, spread over sixty classes.** Three small steps landed.
-No further cut in this area can show on the yardstick by itself.
+**Routing, the front end, the commit, positions and the space are an eighth of a purchase's CPU, spread over sixty classes.** The cache of channels saved 2% of the lanes' CPU.
+Removing 3.4 packets of 31 saved nothing, and was taken back. No other cut that we found here is large enough for the yardstick to show.
 
 ## What the area costs
 
@@ -23,7 +23,7 @@ So a packet costs about 12 µs at its two ends, besides the write that it shares
 
 `PurchaseCountsTest` runs 2,400 purchases at 2,000 a second on three nodes of two lanes, in virtual time, and bounds these counts.
 
-| For each purchase | Before | After |
+| For each purchase | Today | If starts share position requests |
 | --- | --- | --- |
 | Commands; their bytes | 9.6; 6,480 | 9.6; 6,460 |
 | Stored keys; their bytes | 8.6; 6,400 | 8.6; 6,350 |
@@ -34,13 +34,19 @@ So a packet costs about 12 µs at its two ends, besides the write that it shares
 
 ## The steps
 
-| Step | What it gains by itself |
-| --- | --- |
-| **The starts of a busy lane wait up to 6 ms to share a position request.** It is still sent after they have arrived, so none misses a deploy. | 3.4 packets of 31. YARD1 |
-| **The cache of channels is sized by bytes.** 8 MiB hold about 14,000 channels of stock, where the limit was 4,096 of any size. | The 38 µs above, where a shard has between 4,096 and 14,000 busy channels. The benchmark has that with three shards, and not with nine. YARD2 |
-| **A request meets only the home's guards of its kind.** | Too little to measure: under 5 µs by the profile. It is there because it is plainer. |
+Each figure is one run of the yardstick on a busy machine, with only that step changed. ± is one standard error.
 
-The starts wait only while the lane's batch window is open. Waiting whenever commits had lately asked would have slowed a lone client, whose own commit is the one that asked.
+| Step | Lanes' CPU | All CPU | Verdict |
+| --- | --- | --- | --- |
+| **The cache of channels is sized by bytes.** 8 MiB hold about 14,000 channels of stock, where the limit was 4,096 of any size. | −1.9% ±0.8 | −0.2% ±1.8 | Kept. It helps where a shard has between 4,096 and 14,000 busy channels, which the benchmark has with three shards and not with nine. |
+| The starts of a busy lane wait up to 6 ms to share a position request: at a fixed number in flight | +4.2% ±0.8 | +3.9% ±1.5 | **Taken back.** [The patch](experiments/commit/shared-positions.patch) is sound, and passed 340 seeds. |
+| The same at 750 a second | +1.4% ±1.7 | +1.8% ±1.7 | |
+| The same at an equal wait | +0.4% ±2.6 | +1.9% ±3.2 | |
+| **A request meets only the home's guards of its kind.** | | | Not measured: under 5 µs by the profile. It is there because it is plainer. |
+
+**Wrong guess: that fewer packets are cheaper.** On the yardstick's three busy lanes, a turn's starts and commits share a request already, so packets fell only from 15.0 to 14.8.
+And writes to peers rose from 3.8 to 4.2. Our guess is that a start which waits leaves in a later turn, and so in a write of its own. The count in virtual time has lanes with nothing else to do.
+The patch may still pay on many machines, where each lane has little to do and no two packets share a peer. Nobody has measured that.
 
 ## Not built
 

@@ -6,7 +6,7 @@ less than its noise. The only safe form that keeps our promise about dead shards
 ## Where the time goes
 
 [phases.patch](experiments/commit/phases.patch) notes when every eighth purchase passes each point, and [phases.py](experiments/commit/phases.py) joins the nodes' notes.
-The build is 804cb734 with the module split and the steps of [cheaper commits](cheaper-commits.md), before lanes were pinned. It ran on a quiet 32-vCPU AMD EPYC machine,
+The build is 804cb734 with the module split and all three steps of [cheaper commits](cheaper-commits.md), before lanes were pinned. It ran on a quiet 32-vCPU AMD EPYC machine,
 whose CPUs waited 0.35 to 0.98 s in a run for their host.
 
 ```sh

@@ -160,7 +160,7 @@ public final class Lane implements Network.Receiver {
             grants,
             nodeState.settings().speculateAfter());
     var feed = new ChangeFeed(router, loop, scheduler, positions);
-    var refresher = new ViewRefresher(currentView::awaitShared);
+    var refresher = new ViewRefresher(currentView::await);
     BiFunction<Party, Snapshots, ClientService> serviceFor =
         (party, reads) ->
             new ClientService(

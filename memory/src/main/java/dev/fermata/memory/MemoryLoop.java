@@ -71,7 +71,6 @@ public final class MemoryLoop implements Loop {
   private long originMillis;
   private long suspendedMillis;
   private long lagMillis;
-  private long writeDelayMillis;
   private long offloadMillis = 1;
   private long tasksBegun;
   private boolean inTask;
@@ -199,16 +198,6 @@ public final class MemoryLoop implements Loop {
           T result = work.get();
           after(offloadMillis, () -> then.accept(result));
         });
-  }
-
-  /** Makes it batch as a real loop does when it is busy. */
-  public void setWriteDelayMillis(long millis) {
-    writeDelayMillis = millis;
-  }
-
-  @Override
-  public long writeDelayMillis() {
-    return writeDelayMillis;
   }
 
   @Override

@@ -58,11 +58,6 @@ public interface Loop {
     offload(work, then);
   }
 
-  /** How long a busy loop lets a packet wait for another to share. It is 0 with time to spare. */
-  default long writeDelayMillis() {
-    return 0;
-  }
-
   /** How long tasks have recently had to wait to be run, which measures overload. */
   long lagMillis();
 

@@ -159,7 +159,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
     wokeAtNanos = System.nanoTime();
   }
 
-  @Override
+  /** How long a write that nobody waits for may be delayed, to be batched with another. */
   public long writeDelayMillis() {
     return batchWindow.writeDelayMillis();
   }

@@ -27,24 +27,18 @@ public final class CurrentView {
    * Calls back once the view has all that had returned at this call. Callers bound their number.
    */
   public void await(Runnable then) {
-    positions.next(position -> catchUp(position.getTerm(), then));
-  }
-
-  /** The same for starts, which no commit waits for. See {@link Positions#nextShared}. */
-  public void awaitShared(Runnable then) {
-    positions.nextShared(position -> catchUp(position.getTerm(), then));
-  }
-
-  private void catchUp(long epoch, Runnable then) {
-    if (epoch == fetchedInEpoch) {
-      then.run();
-      return;
-    }
-    ControlRequests.refresh(
-        router,
-        () -> {
-          fetchedInEpoch = epoch;
-          then.run();
+    positions.next(
+        position -> {
+          if (position.getTerm() == fetchedInEpoch) {
+            then.run();
+            return;
+          }
+          ControlRequests.refresh(
+              router,
+              () -> {
+                fetchedInEpoch = position.getTerm();
+                then.run();
+              });
         });
   }
 

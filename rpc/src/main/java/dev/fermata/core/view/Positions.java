@@ -62,10 +62,6 @@ public final class Positions implements Sequencer {
    */
   private Position highest = Position.getDefaultInstance();
 
-  /** These join the next request, and cause one only when their timer fires. */
-  private final List<Asker> sharing = new ArrayList<>();
-
-  private Loop.Timer sharingTimer = () -> {};
   private boolean sendIsDue;
   private boolean refreshing;
 
@@ -96,36 +92,6 @@ public final class Positions implements Sequencer {
     gathering.add(askerForOne(then));
     if (inFlight.isEmpty() || proxies.choose(router.view()) != null) {
       sendSoon();
-    }
-  }
-
-  /**
-   * On a busy lane, waits a few milliseconds to join the request of a commit or a read. A request
-   * is two packets for each voter.
-   */
-  void nextShared(Consumer<Position> then) {
-    long patienceMillis = loop.writeDelayMillis() / 2;
-    if (patienceMillis == 0) {
-      next(then);
-      return;
-    }
-    sharing.add(askerForOne(then));
-    if (sharing.size() == 1) {
-      sharingTimer =
-          loop.after(
-              patienceMillis,
-              () -> {
-                gatherSharing();
-                sendSoon();
-              });
-    }
-  }
-
-  private void gatherSharing() {
-    if (!sharing.isEmpty()) {
-      sharingTimer.cancel();
-      gathering.addAll(sharing);
-      sharing.clear();
     }
   }
 
@@ -206,7 +172,6 @@ public final class Positions implements Sequencer {
     if (gathering.isEmpty() || inFlight.size() == MAX_IN_FLIGHT) {
       return;
     }
-    gatherSharing();
     var batch = new Batch(nextId++, gathering);
     gathering = new ArrayList<>();
     inFlight.put(batch.id, batch);

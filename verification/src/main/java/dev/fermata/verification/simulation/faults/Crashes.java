@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 final class Crashes {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final long OVERLOADED_LAG_MILLIS = 5_000;
-  private static final long OVERLOADED_WRITE_DELAY_MILLIS = 12;
 
   private static final long RESUMED_MILLIS = 600;
 
@@ -120,9 +119,7 @@ final class Crashes {
   static boolean overload(ActiveFault active) {
     for (var loop : active.victim.loops()) {
       loop.setLagMillis(OVERLOADED_LAG_MILLIS);
-      loop.setWriteDelayMillis(OVERLOADED_WRITE_DELAY_MILLIS);
       active.atEnd(() -> loop.setLagMillis(0));
-      active.atEnd(() -> loop.setWriteDelayMillis(0));
     }
     return active.victim.isUp();
   }

@@ -1,0 +1,61 @@
+# A hot counter commits in chains
+
+**The waiters for a counter that have one home share a turn, and commit as a chain.** 5,000 increments took 6.3 to 6.5 s with the first version, where they had taken 24.
+Later steps shortened that by a further 40% on a busy machine. **The target of 2 s is missed.**
+
+## The problem
+
+Changes to one number do not commute. [Turns](hot-tuples.md) made the work linear, but each turn had three replicated writes in a row: the hold, the decision and the settle.
+So 5,000 increments took 24 s, or 4.8 ms each. The target of 2 s leaves 0.4 ms for each, which is less than one sync.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| An `add` that commutes | A program that does not use the value can already put and take copies. An order number or a budget needs the value. |
+| The counter's shard rewinds the waiters, and homes decide side by side | Workflows would have to move to that lane. And a home could commit only once it knew that its predecessor's home had, which is a replicated write for each link again. |
+| Pass the turn on when a prepare arrives | The same wait between homes, and a round trip for each link. |
+| **Share a turn among the waiters of one home and worker** | Chosen. One log decides the whole chain, so "only if my predecessor has committed" is a test at apply. It needs a crowd that is several times larger than the number of shards. |
+
+## How it works
+
+1. A contender whose claim is false, and who would wait in line, is told so at once. It rewinds as far as the counter, and asks again.
+2. The oldest waiter gets its turn together with up to 127 others of its `Team`.
+3. Their worker lets one of them at a time take from the counter (`Chain`), and offers it what the last has staged. That is a guess, and becomes a claim like any other.
+4. The home names each attempt's predecessor. The shard judges a follower as if its predecessors had committed, provided that no other holds the channel.
+5. The home proposes the commits in order, with rising positions. Each decision says "if that one has committed", since a cancel may come first in the log.
+
+**Safety rests on steps 4 and 5 alone.** Others are judged against every subset of the holds, which includes every prefix of a chain. Decisions reach a shard in their order.
+A hold with a follower is never applied in slices, and a new leader aborts every follower that it inherits. A contender that is slow, or has met four conflicts, gets a turn of its own as before.
+
+## Each step
+
+`./fermata bench hot-counter --shards 9`, on nodes that have run only their warm-up.
+
+| | Quiet, 12 cores, three runs | 8 cores of a busy machine, one run |
+| --- | --- | --- |
+| A turn for each | 24 s, from an earlier round | |
+| Chains, with the rewinds inside the turn | 6.4, 6.3, 6.5 s | 8.7 s, under a profiler |
+| Rewinding while waiting, and no slow start | | 4.9 s |
+| The decisions of one entry leave together, and at once | | Not measured |
+
+## Wrong guesses
+
+- **That prepares arrive in order.** The network port does not promise it, nor does the lane's scheduler. In virtual time 1,000 commits took 3.0 s, since a follower that came first broke its chain.
+  With `ChainOrder`, in which it waits, they took about 0.15 s.
+- **That teams need a slow start.** It began at 2, and wasted 1.8 s while the crowd's arrival made each round slow. Once members rewind first, they have shown that they fit before they join.
+- **That time in a team shows a slow contender.** One team lapsed, its 128 members each asked for a long turn of their own, and that cost 1.1 s.
+- **That the oldest may always pass.** An older contender that came back from its rewind broke the team in progress. It now waits for that one team.
+- **That the crowd can skip its first, doomed attempt**, once a worker has seen its claim turn false. The review then began before the last answer was in the log, and had to load again.
+  658 of 1,000 fell back to single turns. Logging the answer first would cost one of the commands that it saves. It was dropped.
+
+## What stands in the way of 2 s
+
+In the run of 4.9 s, the first 2.4 s were the crowd's arrival: 5,000 posts, failed attempts and reviews, in code that is mostly not compiled yet. Only 600 had committed by then.
+After that a team took 35 to 45 ms, or 0.3 ms for each commit, on one lane at a time. A third of that is running to the attempts, and the rest is preparing, deciding and settling them.
+The next team could begin as soon as the last one's decisions are logged, or share its worker's lane with no wait at all if it has the same home. Neither is built.
+
+## Tests
+
+`ChainedCommitsTest` runs a crowd under cancels, loss and a kill, beside readers. Each number names its writer, so a value that never committed cannot pass for another.
+The simulation counts `CHAINED_HOLD`, about twice in a seed. With a crowd of twelve increments added to its load, 70 seeds had 6,500 such holds, 9 backups, 13 promotions and 17 reshardings, and no failure. The stories `chain*.txt` and `turns-of-a-team.txt` have each rule.
