@@ -10,7 +10,6 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
@@ -24,7 +23,6 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.collection.IntObjectHashMap;
@@ -108,12 +106,8 @@ public final class ClientSession extends Http2ConnectionHandler {
             });
   }
 
-  /**
-   * @param unindexed the headers to keep out of HPACK's table: secrets, and values used only once
-   */
-  public static ClientSession of(
-      ConnectionLoop loop, SensitivityDetector unindexed, Listener listener) {
-    return new Builder(loop, listener).build(unindexed);
+  public static ClientSession of(ConnectionLoop loop, Listener listener) {
+    return new Builder(loop, listener).session();
   }
 
   private static final class Builder
@@ -129,7 +123,7 @@ public final class ClientSession extends Http2ConnectionHandler {
       this.listener = listener;
     }
 
-    ClientSession build(SensitivityDetector unindexed) {
+    ClientSession session() {
       state.remote().flowController(new DefaultHttp2RemoteFlowController(state, bodies));
       // The connection's window refills by itself, so a stream that waits holds up no other.
       float ratio = DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO;
@@ -140,8 +134,7 @@ public final class ClientSession extends Http2ConnectionHandler {
               .pushEnabled(false)
               .maxHeaderListSize(MAX_HEADER_BYTES)
               .initialWindowSize(FIRST_BYTES));
-      headerSensitivityDetector(unindexed);
-      encoderIgnoreMaxHeaderListSize(true);
+
       // These guards end the connection, and with it the requests that are being answered.
       decoderEnforceMaxConsecutiveEmptyDataFrames(0);
       decoderEnforceMaxRstFramesPerWindow(0, 0);
@@ -238,9 +231,9 @@ public final class ClientSession extends Http2ConnectionHandler {
   }
 
   /** The session must {@linkplain #hasRoom have room}. */
-  public void send(Stream stream, Http2Headers headers, ByteString body) {
+  public void send(Stream stream, HeaderBlock headers, ByteString body) {
     stream.id = 2 * requests++ + 1;
-    stream.isHead = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
+    stream.isHead = headers.isHead();
     streams.put(stream.id, stream);
     unflushedBodyBytes += body.size();
     try {

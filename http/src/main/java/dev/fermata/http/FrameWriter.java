@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the requests or responses of one turn of an HTTP/2 session into one buffer. Netty's own
  * writer takes four buffers, four writes and their promises for each. Netty still keeps the
- * streams' states, the windows and HPACK's table.
+ * streams' states, the windows and, for responses, HPACK's table.
  *
  * <p>Invariant: frames leave in the order in which they were written, here or by Netty. So this
  * stands between the session and the socket, and empties its buffer before any other write.
  */
 final class FrameWriter extends ChannelOutboundHandlerAdapter {
   private static final int INITIAL_BYTES = 4 << 10;
+
+  /** HPACK's update of the dynamic table's size, to 0. */
+  private static final int EMPTY_TABLE = 0x20;
 
   private final Http2ConnectionHandler session;
   private final Http2HeadersEncoder hpack;
@@ -60,8 +63,23 @@ final class FrameWriter extends ChannelOutboundHandlerAdapter {
    */
   void send(Http2Stream stream, Http2Headers headers, ByteString body, ChannelPromise over)
       throws Http2Exception {
+    hpack.encodeHeaders(stream.id(), headers, block.clear());
+    sendBlock(stream, body, over);
+  }
+
+  /** The same for a request. */
+  void send(Http2Stream stream, HeaderBlock headers, ByteString body, ChannelPromise over) {
+    block.clear();
+    if (stream.id() == 1) {
+      // With no table, no limit that the server sets later needs to be acknowledged in a block.
+      block.writeByte(EMPTY_TABLE);
+    }
+    headers.writeTo(block);
+    sendBlock(stream, body, over);
+  }
+
+  private void sendBlock(Http2Stream stream, ByteString body, ChannelPromise over) {
     int id = stream.id();
-    hpack.encodeHeaders(id, headers, block.clear());
     do {
       boolean isFirst = block.readerIndex() == 0;
       int bytes = Math.min(block.readableBytes(), DEFAULT_MAX_FRAME_SIZE);

@@ -2,14 +2,14 @@ package dev.fermata.http;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.streamableBytes;
-import static java.util.Comparator.comparingInt;
 
 import io.netty.handler.codec.http2.StreamByteDistributor;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.NavigableSet;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares an HTTP/2 connection's window among request bodies, the oldest first. Netty's own ways
@@ -25,8 +25,7 @@ final class OldestFirst implements StreamByteDistributor {
   private final IntSupplier initialWindow;
 
   /** The streams that have bytes to send and an open window, by their ids. */
-  private final NavigableSet<StreamState> ready =
-      new TreeSet<>(comparingInt(state -> state.stream().id()));
+  private final List<StreamState> ready = new ArrayList<>();
 
   /** The streams that had only a sliver, and have sent nothing since. */
   private final Set<Integer> held = new HashSet<>();
@@ -53,12 +52,40 @@ final class OldestFirst implements StreamByteDistributor {
   @Override
   public void updateStreamableBytes(StreamState state) {
     int id = state.stream().id();
-    if (state.hasFrame() && streamableBytes(state) > 0) {
-      ready.add(state);
-    } else {
-      ready.remove(state);
+    int place = placeOf(id);
+    boolean isListed = place < ready.size() && ready.get(place) == state;
+    if (!state.hasFrame() || streamableBytes(state) <= 0) {
+      if (isListed) {
+        ready.remove(place);
+      }
       letGo(id);
+    } else if (!isListed) {
+      ready.add(place, state);
     }
+  }
+
+  /** The place of the first ready stream whose id is at least this. */
+  private int placeOf(int id) {
+    if (ready.isEmpty() || ready.getFirst().stream().id() >= id) {
+      return 0;
+    } else if (ready.getLast().stream().id() < id) {
+      return ready.size();
+    }
+    int low = 0;
+    for (int high = ready.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (ready.get(middle).stream().id() < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private @Nullable StreamState from(int id) {
+    int place = placeOf(id);
+    return place < ready.size() ? ready.get(place) : null;
   }
 
   private void letGo(int id) {
@@ -74,7 +101,7 @@ final class OldestFirst implements StreamByteDistributor {
   @Override
   public boolean distribute(int maxBytes, Writer writer) {
     int left = maxBytes;
-    var next = ready.isEmpty() ? null : ready.first();
+    var next = from(0);
     while (next != null && left > 0) {
       var state = next;
       int id = state.stream().id();
@@ -85,13 +112,13 @@ final class OldestFirst implements StreamByteDistributor {
         letGo(id);
         left -= bytes;
         writer.write(state.stream(), bytes);
-        next = ready.ceiling(state);
+        next = from(id);
       } else {
         held.add(id);
         if (bytes == left) {
           break;
         }
-        next = ready.higher(state);
+        next = from(id + 1);
       }
     }
     return next != null && left < maxBytes;

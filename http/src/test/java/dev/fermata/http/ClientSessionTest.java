@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,7 @@ class ClientSessionTest implements ConnectionLoop, ClientSession.Listener {
   /** A server that has read only the preface takes the connection for idle, and may go away. */
   @Test
   void thePrefaceWaitsForTheRequestsOfItsTurn() {
-    channel.pipeline().addLast(ClientSession.of(this, Http2HeadersEncoder.NEVER_SENSITIVE, this));
+    channel.pipeline().addLast(ClientSession.of(this, this));
     assertThat(channel.outboundMessages()).isEmpty();
 
     List.copyOf(atEndOfTurn).forEach(Runnable::run);

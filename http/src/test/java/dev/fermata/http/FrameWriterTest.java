@@ -1,5 +1,6 @@
 package dev.fermata.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,26 +17,47 @@ import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 /** Netty's reader is given what a session has written. */
 class FrameWriterTest implements ClientSession.Listener {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ClientSession session =
-      ClientSession.of(ConnectionLoop.on(channel.eventLoop()), (_, _) -> false, this);
+      ClientSession.of(ConnectionLoop.on(channel.eventLoop()), this);
   private final Http2Headers headers =
-      new DefaultHttp2Headers().method("POST").scheme("http").path("/");
+      new DefaultHttp2Headers().method("POST").scheme("http").authority("host").path("/");
+  private final HeaderBlock block =
+      new HeaderBlock().begin("POST", ascii("http"), ascii("host"), ascii("/"));
 
   @Test
   void headersThatFillSeveralFramesArriveWhole() throws Http2Exception {
     channel.pipeline().addLast(session);
-    headers.add("long", "~".repeat(40_000));
+    add("long", "~".repeat(40_000));
 
-    session.send(new Ignored(), headers, ByteString.EMPTY);
-    session.send(new Ignored(), headers, ByteString.copyFrom(new byte[20_000]));
+    session.send(new Ignored(), block, ByteString.EMPTY);
+    session.send(new Ignored(), block, ByteString.copyFrom(new byte[20_000]));
 
     assertThat(frames())
         .containsExactly("1: headers, the end", "3: headers", "3: 16384", "3: 3616, the end");
+  }
+
+  /** HPACK's integers take another byte at 15 and 127, and at 128 and 16,384 beyond those. */
+  @Test
+  void namesAndValuesOfAnyLengthArriveWhole() throws Http2Exception {
+    channel.pipeline().addLast(session);
+    for (int length : new int[] {0, 1, 126, 127, 128, 254, 255, 256, 16_510, 16_511, 16_512}) {
+      add("n" + "x".repeat(length), "v".repeat(length));
+    }
+    for (var name :
+        List.of(
+            "Accept-Encoding", "Authorization", "Content-Length", "Content-Type", "User-Agent")) {
+      add(name, "0");
+    }
+
+    session.send(new Ignored(), block, ByteString.EMPTY);
+
+    assertThat(frames()).containsExactly("1: headers, the end");
   }
 
   @Test
@@ -44,10 +66,19 @@ class FrameWriterTest implements ClientSession.Listener {
     channel.runPendingTasks();
     var stream = new Ignored();
 
-    session.send(stream, headers, ByteString.EMPTY);
+    session.send(stream, block, ByteString.EMPTY);
     session.reset(stream);
 
     assertThat(frames()).containsExactly("1: headers, the end", "1: reset");
+  }
+
+  private void add(String name, String value) {
+    headers.add(name.toLowerCase(Locale.ROOT), value);
+    block.add(new HeaderBlock.Name(name), ascii(value));
+  }
+
+  private static byte[] ascii(String text) {
+    return text.getBytes(US_ASCII);
   }
 
   private List<String> frames() throws Http2Exception {

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class OldestFirstTest implements ClientSession.Listener, ConnectionLoop {
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final ClientSession session = ClientSession.of(this, (_, _) -> false, this);
+  private final ClientSession session = ClientSession.of(this, this);
   private final Queue<Runnable> flushes = new ArrayDeque<>();
   private final ByteBuf written = Unpooled.buffer();
 
@@ -100,7 +99,7 @@ class OldestFirstTest implements ClientSession.Listener, ConnectionLoop {
           @Override
           protected void broke(String why) {}
         };
-    var headers = new DefaultHttp2Headers().method("POST").path("/");
+    var headers = new HeaderBlock().begin("POST", new byte[0], new byte[0], new byte[] {'/'});
     session.send(stream, headers, ByteString.copyFrom(new byte[bytes]));
   }
 

@@ -7,7 +7,6 @@ import dev.fermata.verification.fuzz.Target;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -104,11 +103,13 @@ public final class SessionsTarget implements Target, Request.Handler {
           @Override
           public void roomChanged() {}
         };
-    var session =
-        ClientSession.of(ConnectionLoop.on(channel.eventLoop()), (_, _) -> false, listener);
+    var session = ClientSession.of(ConnectionLoop.on(channel.eventLoop()), listener);
     channel.pipeline().addLast(session);
     for (var body : List.of(ByteString.EMPTY, LARGE, LARGE.substring(0, 9))) {
-      session.send(new Call(), new DefaultHttp2Headers().method("POST").path("/"), body);
+      session.send(
+          new Call(),
+          new HeaderBlock().begin("POST", new byte[0], new byte[0], new byte[] {'/'}),
+          body);
     }
   }
 

@@ -56,7 +56,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     super(loop, owner);
     this.streamLimit = streamLimit;
     this.exclusive = exclusive;
-    this.session = ClientSession.of(loop, RequestHeaders::isUnindexed, this);
+    this.session = ClientSession.of(loop, this);
   }
 
   @Override

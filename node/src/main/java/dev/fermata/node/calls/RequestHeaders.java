@@ -6,13 +6,8 @@ import dev.fermata.core.port.CallTransport.Post;
 import dev.fermata.core.schema.Repeat;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.HttpRequests;
+import dev.fermata.http.HeaderBlock;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpScheme;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
-import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,17 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the request line and headers for one service, for HTTP/1.1 and for HTTP/2. */
 final class RequestHeaders {
-  /** A header's name, in the usual HTTP/1.1 spelling and in the lower case that HTTP/2 requires. */
-  private record Name(AsciiString spelled, AsciiString lowerCase) {
+  /** A header's name, as it is spelled and as each version of HTTP has it. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
+  private record Name(String spelled, byte[] inHttp1, HeaderBlock.Name inHttp2) {
     Name(String spelled) {
-      this(ascii(spelled), ascii(spelled).toLowerCase());
+      this(spelled, ascii(spelled + ": "), new HeaderBlock.Name(spelled));
     }
   }
 
-  static final AsciiString AGENT_NAME = ascii("Fermata");
+  static final String AGENT_NAME = "Fermata";
+  private static final byte[] OWN_AGENT = ascii(AGENT_NAME);
 
-  private static final AsciiString IDENTITY = ascii("identity");
-  private static final AsciiString JSON = ascii("application/json");
+  private static final byte[] IDENTITY = ascii("identity");
+  private static final byte[] JSON = ascii("application/json");
   private static final Name KEY = new Name("Idempotency-Key");
   private static final Name CALL = new Name("Fermata-Call");
   private static final Name WORKFLOW = new Name("Fermata-Workflow");
@@ -47,29 +44,36 @@ final class RequestHeaders {
   private static final Name CODINGS = new Name("Accept-Encoding");
   private static final Set<String> BODILESS = Set.of("GET", "HEAD", "DELETE");
   private static final int LINE_END = '\r' << 8 | '\n';
-  private static final int COLON = ':' << 8 | ' ';
 
   final Target target;
-  private final AsciiString scheme;
-  private final AsciiString authority;
+  private final byte[] scheme;
+  private final byte[] authority;
   private final List<ServiceCredentials.Header> credentials;
   private final List<Name> credentialNames;
   private final @Nullable Signer signer;
 
   /** What stands before and after the path in HTTP/1.1. */
-  private final AsciiString beforePath;
+  private final byte[] beforePath;
 
-  private final AsciiString afterPath;
+  private final byte[] afterPath;
 
   /** The headers of the request that is being built. */
   private final List<Name> names = new ArrayList<>();
 
-  private final List<AsciiString> values = new ArrayList<>();
+  private final List<byte[]> values = new ArrayList<>();
+
+  private final HeaderBlock block = new HeaderBlock();
+
+  /** A workflow's calls come in a row. */
+  private String lastWorkflow = "";
+
+  private byte[] lastLocalName = {};
+  private Namespace lastNamespace = Namespace.DEFAULT;
 
   /** Caches the last path, since most services have only one operation. */
   private String lastTarget = "";
 
-  private AsciiString lastPath;
+  private byte[] lastPath;
 
   RequestHeaders(Target target, List<ServiceCredentials.Header> credentials) {
     this(target, credentials, null, null);
@@ -81,27 +85,16 @@ final class RequestHeaders {
       @Nullable Signer signer,
       @Nullable Proxy forwarder) {
     this.target = target;
-    this.scheme = (target.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name();
+    this.scheme = ascii(target.secure() ? "https" : "http");
     this.authority = ascii(target.authority());
     this.credentials = credentials;
     this.credentialNames = credentials.stream().map(header -> new Name(header.name())).toList();
     this.signer = signer;
     this.lastPath = ascii(target.pathOf(lastTarget));
-    this.beforePath = ascii(forwarder == null ? "" : "http://" + authority);
+    this.beforePath = ascii(forwarder == null ? "" : "http://" + target.authority());
     var password = forwarder == null ? null : forwarder.authorization();
     var forProxy = password == null ? "" : "Proxy-Authorization: " + password + "\r\n";
-    this.afterPath = ascii(" HTTP/1.1\r\nHost: " + authority + "\r\n" + forProxy);
-  }
-
-  /**
-   * Whether a header stays out of HPACK's dynamic table. Credentials stay out for secrecy, and
-   * per-call values because they would evict useful entries.
-   */
-  static boolean isUnindexed(CharSequence name, CharSequence value) {
-    return !PseudoHeaderName.hasPseudoHeaderFormat(name)
-        && !TYPE.lowerCase.contentEquals(name)
-        && !AGENT.lowerCase.contentEquals(name)
-        && !CODINGS.lowerCase.contentEquals(name);
+    this.afterPath = ascii(" HTTP/1.1\r\nHost: " + target.authority() + "\r\n" + forProxy);
   }
 
   /** An older version may have stored a call without checking its method. */
@@ -113,31 +106,21 @@ final class RequestHeaders {
   /** Writes all that follows the method and its space in HTTP/1.1, up to the body. */
   void writeAfterMethod(PendingCall pendingCall, ByteBuf out) {
     collect(pendingCall);
-    write(beforePath, out);
-    write(pathOf(pendingCall.post), out);
-    write(afterPath, out);
+    out.writeBytes(beforePath).writeBytes(pathOf(pendingCall.post)).writeBytes(afterPath);
     for (int i = 0; i < names.size(); i++) {
-      write(names.get(i).spelled, out).writeShort(COLON);
-      write(values.get(i), out).writeShort(LINE_END);
+      out.writeBytes(names.get(i).inHttp1).writeBytes(values.get(i)).writeShort(LINE_END);
     }
     out.writeShort(LINE_END);
   }
 
-  private static ByteBuf write(AsciiString text, ByteBuf out) {
-    return out.writeBytes(text.array(), text.arrayOffset(), text.length());
-  }
-
-  /** Builds the headers for HTTP/2. */
-  Http2Headers fields(PendingCall pendingCall) {
+  /** Builds the headers for HTTP/2. They are valid until the next call. */
+  HeaderBlock fields(PendingCall pendingCall) {
     collect(pendingCall);
-    var fields = new AsciiString[2 * names.size()];
+    block.begin(methodOf(pendingCall.post), scheme, authority, pathOf(pendingCall.post));
     for (int i = 0; i < names.size(); i++) {
-      fields[2 * i] = names.get(i).lowerCase;
-      fields[2 * i + 1] = values.get(i);
+      block.add(names.get(i).inHttp2, values.get(i));
     }
-    var method = HttpMethod.valueOf(methodOf(pendingCall.post)).asciiName();
-    return ReadOnlyHttp2Headers.clientHeaders(
-        false, method, pathOf(pendingCall.post), scheme, authority, fields);
+    return block;
   }
 
   /** A configured credential replaces the call's own header of that name. */
@@ -154,7 +137,8 @@ final class RequestHeaders {
       add(AUTHORIZATION, ascii("Bearer " + pendingCall.accessToken));
     }
     int configured = names.size();
-    for (var header : post.http().getHeadersList()) {
+    for (int i = 0; i < post.http().getHeadersCount(); i++) {
+      var header = post.http().getHeaders(i);
       var name = new Name(header.getName());
       if (!isAmongFirst(configured, name)) {
         add(name, ascii(header.getValue()));
@@ -163,7 +147,7 @@ final class RequestHeaders {
     int given = names.size();
     // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
     if (!isAmongFirst(given, AGENT)) {
-      add(AGENT, AGENT_NAME);
+      add(AGENT, OWN_AGENT);
     }
     if (!isAmongFirst(given, CODINGS)) {
       add(CODINGS, IDENTITY);
@@ -193,12 +177,15 @@ final class RequestHeaders {
       add(KEY, post.idempotencyKey().equals(post.call()) ? call : ascii(post.idempotencyKey()));
     }
     add(CALL, call);
-    add(
-        WORKFLOW,
-        ascii(Target.printable(Namespace.localName(post.workflow()).replace("%", "%25"))));
-    var namespace = Namespace.of(post.workflow());
-    if (!namespace.isDefault()) {
-      add(NAMESPACE, ascii(namespace.name()));
+    if (!post.workflow().equals(lastWorkflow)) {
+      lastLocalName =
+          ascii(Target.printable(Namespace.localName(post.workflow()).replace("%", "%25")));
+      lastNamespace = Namespace.of(post.workflow());
+      lastWorkflow = post.workflow();
+    }
+    add(WORKFLOW, lastLocalName);
+    if (!lastNamespace.isDefault()) {
+      add(NAMESPACE, ascii(lastNamespace.name()));
     }
     add(TOKEN, ascii(post.replyToken()));
   }
@@ -218,21 +205,21 @@ final class RequestHeaders {
             : "");
   }
 
-  private void add(Name name, AsciiString value) {
+  private void add(Name name, byte[] value) {
     names.add(name);
     values.add(value);
   }
 
   private boolean isAmongFirst(int count, Name name) {
     for (int i = 0; i < count; i++) {
-      if (names.get(i).lowerCase.equals(name.lowerCase)) {
+      if (names.get(i).spelled.equalsIgnoreCase(name.spelled)) {
         return true;
       }
     }
     return false;
   }
 
-  private AsciiString pathOf(Post post) {
+  private byte[] pathOf(Post post) {
     if (!post.target().equals(lastTarget)) {
       lastTarget = post.target();
       lastPath = ascii(target.pathOf(lastTarget));
@@ -240,7 +227,7 @@ final class RequestHeaders {
     return lastPath;
   }
 
-  private static AsciiString ascii(String text) {
-    return new AsciiString(text.getBytes(US_ASCII), false);
+  private static byte[] ascii(String text) {
+    return text.getBytes(US_ASCII);
   }
 }
