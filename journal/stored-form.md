@@ -16,7 +16,7 @@ answers, and only when a branch began to wait. The workflow with 20 answers neve
 | --- | --- | --- |
 | Status, revision, the first 16 calls, the newest 2 KB of events | The record | At every change |
 | Further calls | Pages of 16 (`CallPages`) | When one of the 16 changes |
-| A request or an answer over 512 bytes | A key of its own | Once |
+| A request or an answer over 512 bytes | A key of its own. Later, the answers of a fan-out got [one key together](data-path.md#the-decisions) | Once |
 | An input, result, set of claims or list of children over 1 KB | A key of its own (`LargeFields`) | When it changes |
 | Events | Segments of at least 2 KB, and checkpoints | Once |
 
