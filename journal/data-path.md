@@ -1,6 +1,6 @@
 # The data path of a workflow
 
-The aim was to halve what a purchase costs in the interpreter, the worker, its calls and its home. **That was missed.** The standard purchase became about 4% cheaper on the lanes, and the headers below add to that.
+The aim was to halve what a purchase costs in the interpreter, the worker, its calls and its home. **That was missed.** The standard purchase became about 7% cheaper on the lanes, by two comparisons of 4% and 3%.
 A purchase with large quotes and a late approval became about a fifth cheaper in all. The one flat record for a step, from which we expected most, lost.
 
 ## Where the time went
@@ -76,7 +76,7 @@ Posts that trickle in are not packed, since each would have to rewrite the ones 
 
 The threshold of one hit in four was a guess, made before these runs. By them, keeping a run in vain costs about 0.8 ms, and by the profile a load with its replay costs about 0.55 ms. So it could be higher, but a replay is on the way to the ack.
 
-**Headers as literals** (`HeaderBlock`). Netty's encoder looked twelve headers up in its tables, for a saving that only seven short ones could have. Reading stays Netty's, since that is where strangers' bytes arrive. A request is about 70 bytes longer. HEADERS_FIGURE
+**Headers as literals** (`HeaderBlock`). Netty's encoder looked twelve headers up in its tables, for a saving that only seven short ones could have. Reading stays Netty's, since that is where strangers' bytes arrive. A request is about 70 bytes longer. The spike wrote only a plain POST. The whole version, in one more run of two clusters, saved 3.4% on the lanes and 2.8% in all (±1.0).
 
 ## What lost
 
