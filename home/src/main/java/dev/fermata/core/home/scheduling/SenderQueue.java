@@ -53,6 +53,9 @@ final class SenderQueue {
 
   private static final int DOUBLINGS_TO_END = 3;
 
+  /** While it doubles, it also grows by this many starts in each round trip. */
+  private static final int EQUAL_GROWTH = 2;
+
   /** Ages that change more slowly than this, against the time of their calls, stand still. */
   private static final double LEAST_SLOPE = 0.05;
 
@@ -135,7 +138,10 @@ final class SenderQueue {
       return 0;
     }
     double doublings = (now - pacedAt) / doublingMillis;
-    return 1 / (pace * (1 + doublings * doublings));
+    double square = doublings * doublings;
+    // Homes share a sender. A part of the growth is the same for all, so that their shares even out.
+    double equalPart = Math.min(pace, EQUAL_GROWTH * ROUND_TRIPS_TO_DOUBLE / doublingMillis);
+    return 1 / (pace * (1 + (square + square * square) / 2) + doublings * equalPart);
   }
 
   boolean isUnusedSince(long millis) {
@@ -168,6 +174,11 @@ final class SenderQueue {
     } else if (!late && wasLate && isPacing(now)) {
       trial = null;
       setPace(now, Math.max(pace, SLOWEST_DRAIN * rate), round.age);
+    } else if (!late && isPacing(now)) {
+      // The round trip shrinks with the queue, and the pace then grows sooner.
+      double doublings = (now - pacedAt) / doublingMillis;
+      doublingMillis = ROUND_TRIPS_TO_DOUBLE * roundTrip(round.age);
+      pacedAt = now - (long) (doublings * doublingMillis);
     }
     wasLate = late;
   }
