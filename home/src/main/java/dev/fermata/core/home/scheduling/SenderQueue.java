@@ -139,7 +139,7 @@ final class SenderQueue {
     }
     double doublings = (now - pacedAt) / doublingMillis;
     double square = doublings * doublings;
-    // Homes share a sender. A part of the growth is the same for all, so that their shares even out.
+    // A part of the growth is the same at all homes, so that their shares of the sender even out.
     double equalPart = Math.min(pace, EQUAL_GROWTH * ROUND_TRIPS_TO_DOUBLE / doublingMillis);
     return 1 / (pace * (1 + (square + square * square) / 2) + doublings * equalPart);
   }

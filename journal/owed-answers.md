@@ -1,0 +1,82 @@
+# Holding starts for what accepted work still owes
+
+**Problem.** When services say 202 and post their answers over a bounded pool of HTTP/1.1 connections, a flood aborted nearly every accepted purchase. We repeated that first on 804cb734:
+three nodes of one core, four suppliers, 24 connections, quotes that time out after 4 s, and 1,500 purchases a second from clients that retry. **20,209 of 21,104 accepted purchases aborted**, 24 a second committed,
+and 66 were refused. So did all 3,221 that were accepted in the ten seconds after it. The backlog lay at the sender, and every limit in Fermata saw only what had arrived.
+
+A service's rate and a standby whose store is away do the same: the timeout runs while Fermata keeps the call back, and starts go on being accepted.
+
+## The design
+
+**One gate for each type at each home** (`StartGates`, `StartGate`). It replaces `BacklogLimit` and the standby's own refusal. It is no queue of its own: starts wait in the lane's scheduler, whose flow asks the gate,
+and the excess waits at the `Door`, which now has a window for each type. So a type that is held back holds back no other.
+
+| The queue | What the gate knows | What it does |
+| --- | --- | --- |
+| Behind a rate or a limit | The calls that wait, and how fast they leave (`HeldCalls`) | Shuts once a new call would wait for half of its timeout |
+| Behind a standby | How late the next cut is | Shuts after 1 s, and refuses at once after 6 |
+| At a sender of posts | The age of each post (`SenderQueue`) | Paces the starts |
+
+**No clock is stopped.** A timeout that stood still while Fermata held its call would need a stored field, a rule for rewinds, and a new meaning. Holding starts keeps the meaning, and only calls from before can time out.
+
+**A post that is not the last gets its receipt at once.** All answers waited up to 8 ms in the home's batch, for the append that they might cause. Only the last usually causes one.
+
+**The door parses a start's type.** It kept bodies unparsed before. A waiting start is now charged for its body twice.
+
+## Seeing a queue that is somebody else's
+
+| Option | Why it lost |
+| --- | --- |
+| Little's law: hold starts while the open 202s would take over a second (`experiments/owed-answers/littles-law.patch`) | It ends the aborts, but leaves a queue of 2.3 s. And open 202s over the rate of posts is the service's own time plus the queue: a service that takes 3 s, or an approver who takes a day, would be held for good |
+| Count a sender's busy connections at the gateway | Not built. The size of a pool is unknown, the first connections of a last-in-first-out pool are always busy, and a proxy hides all of it |
+| The shortest age in an interval, as in CoDel | Not built. With a pool for each node, one of them queues while the others are empty, so the shortest age never rises |
+| A pause as long as the queue, after which the age is the new base | Not built. Homes share a pool, so one that pauses alone drains little, and takes the queue into its base |
+| The mean age against its lowest value, with a pace below the rate of service. If the posts thin out and stay late, the service has become slower | Built first. It cured the flood in virtual time at once. But when a service merely went from 50 ms to 1.5 s, the pace halved in each round trip until it was a tenth of the trade, and **1,397 of the first 2,500 starts were refused** |
+| **The same, but the pace falls to half of the best recent rate and no lower, until a trial has shown that the ages respond** | Chosen. That slow service now delays starts by about a second, once, and none is refused |
+
+The harm of a false alarm has to be bounded by construction, since nothing tells a slower service from a queue until less has been put in.
+
+Only calls with a timeout count, and a queue may use a hundredth of it. Without that, the standard purchase would set it off: its approval is due a second after it was submitted, so its age falls
+to nothing while starts wait at the door, and afterwards looks like a second of queue. That part is a choice. It gives 40 ms for a timeout of 4 s, but 300 ms for one of 30 s.
+
+**Wrong guesses.**
+
+- That the pace should recover by the round trip that it last saw. After a cold start that was 2 s long, and a node with time to spare refused starts for 18 s. It now follows the current round trip.
+- That homes which share a sender would get equal shares. A pace that grows and shrinks only by factors keeps whatever shares it began with: one home had 120 starts a second and another 35. A part of the growth is now the same for all.
+- That the two signals are independent. A call that has waited for its rate is posted late too, so posts are ignored while their service has calls waiting.
+
+## The door: flows, refusals and Retry-After
+
+Clients may name a flow in a header, and the flows take turns at a window. So only a flow that asks for more than its share grows old enough to be refused. We did not try to find the flow in the input: only running a purchase shows its item.
+
+Three times the limit with three repeats makes five to nine refusals for each accepted purchase. The door allowed four early ones, so the rest took 5 s each, and the repeats outlasted the flood by 13 s. A lane that is on time now allows twelve.
+Twelve on a late lane too made 66,374 refusals in `DoorTest`, where clients repeat at once. One allowance for all of a lane's windows left 205 requests waiting in `ColdStartTest`, where 146 remain with one for each. So only the extra eight are shared.
+
+`Retry-After` spreads those who wait over the time in which they could all be refused early. A longer one would not thin out clients that repeat a fixed number of times, and would only make the flood's tail longer.
+
+## Where a flood's time goes
+
+Three nodes of two cores with one lane each, on a crowded machine, at 3,600 purchases a second with answers inline. The lanes were 85 to 95% busy, and on average 4 ms late. The figures are a lane's means over a second, from several such seconds.
+
+| Step | Waits in the scheduler, ms | Then takes, ms |
+| --- | --- | --- |
+| A start, until it is durable | 70 to 150 | 20 |
+| An answer, until it is durable | 3 | 21 |
+| The last resume, with its commit, and the earlier ones | 1 | 42 |
+| A prepare, within that | 4 | 18 |
+
+So **accepted work hardly queues in the scheduler**. Its 90 ms at the median are replicated writes of about 20 ms each, against 5 when calm, since each is several turns of lanes that are all full. A limit that follows the wait in the scheduler, as in CoDel, would have nothing to follow.
+
+**The tail of over a second is probably the load generator's.** In two runs it hit only purchases that could have got in while the driver used 2.5 to 3.3 of its four cores, and not its usual 1.3. We guess that its collector ran then.
+We had guessed at the small share that one item's resumes have. Eight times that share made no difference (p99s of 180 and 985 ms without, 253 and 184 with).
+
+One run of 804cb734 changed the limit's settings every 13 s. The rows without a stall of the driver:
+
+| Target lag, ms | Lowest limit | Commits a second | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 8 (kept) | 64 | 2,278 | 68 | 160 |
+| 4 | 32 | 2,116 | 59 | 151 |
+| 2 | 16 | 1,485 | 34 | 106 |
+| 2 | 8 | 1,590 | 35 | 118 |
+
+A third of the throughput buys a third of the wait, so we left the settings alone.
