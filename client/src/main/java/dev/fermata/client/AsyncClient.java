@@ -69,6 +69,17 @@ public final class AsyncClient {
         requests.continues() ? this : new AsyncClient(new Requests(requests.nodes(), true));
   }
 
+  /**
+   * The same calls, whose starts and transactions are in the flow of this name, such as that of an
+   * item. In an overloaded cluster the flows take turns, so a rush in one delays no other.
+   */
+  public AsyncClient inFlow(String name) {
+    // Any text fits a header as its hash, and two flows that have the same merely share their
+    // turns.
+    var flow = Integer.toHexString(name.hashCode());
+    return new AsyncClient(new Requests(requests.nodes(), requests.continues(), flow));
+  }
+
   /** Starts a workflow, and completes once it is durable. See {@link Client#start}. */
   public CompletableFuture<Status> start(String id, String type, @Nullable Object input) {
     var start = JsonNodeFactory.instance.objectNode().put("type", type);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the media type of its body
  * @param timeout how long one node may take over it
  * @param workflow the workflow that it is about, whose home is asked first; null if there is none
+ * @param flow the value of its header Fermata-Flow, or null
  */
 record Request(
     String method,
@@ -17,9 +18,20 @@ record Request(
     String type,
     byte[] body,
     Duration timeout,
-    @Nullable String workflow) {
+    @Nullable String workflow,
+    @Nullable String flow) {
 
   private static final Pattern WAIT = Pattern.compile("(?<=[?&]wait=)[0-9]{1,18}(?=ms)");
+
+  Request(
+      String method,
+      String path,
+      String type,
+      byte[] body,
+      Duration timeout,
+      @Nullable String workflow) {
+    this(method, path, type, body, timeout, workflow, null);
+  }
 
   static Request get(String path, Duration timeout) {
     return new Request("GET", path, "application/json", new byte[0], timeout, null);
@@ -38,10 +50,10 @@ record Request(
   /** The rest of a poll that has already been held for a part of its wait. */
   Request afterWaiting(Duration held) {
     var rest = WAIT.matcher(path).replaceFirst(Long.toString(pollWait().minus(held).toMillis()));
-    return new Request(method, rest, type, body, timeout.minus(held), workflow);
+    return new Request(method, rest, type, body, timeout.minus(held), workflow, flow);
   }
 
   Request withTimeout(Duration other) {
-    return new Request(method, path, type, body, other, workflow);
+    return new Request(method, path, type, body, other, workflow, flow);
   }
 }

@@ -16,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * Writes requests and reads answers, as the HTTP API has them.
  *
  * @param continues whether these belong to calls that have begun, and so cannot be turned away
+ * @param flow the value of the header Fermata-Flow, or null
  */
-record Requests(Nodes nodes, boolean continues) {
+record Requests(Nodes nodes, boolean continues, @Nullable String flow) {
   /** How long one node may take over a usual request. */
   static final Duration TO_ANSWER = Duration.ofSeconds(15);
 
   /** The same, for one that makes it load or run a program. */
   static final Duration TO_WORK = Duration.ofSeconds(90);
+
+  Requests(Nodes nodes, boolean continues) {
+    this(nodes, continues, null);
+  }
 
   /** JSON both ways. It blocks. */
   <T> T ask(String method, String path, @Nullable Object body, Duration timeout, Class<T> answer) {
@@ -42,7 +47,7 @@ record Requests(Nodes nodes, boolean continues) {
       Duration timeout,
       Class<T> answer) {
     var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
-    var request = new Request(method, path, "application/json", bytes, timeout, workflow);
+    var request = new Request(method, path, "application/json", bytes, timeout, workflow, flow);
     return askAsync(request, answer);
   }
 

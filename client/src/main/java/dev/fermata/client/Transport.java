@@ -95,6 +95,9 @@ final class Transport implements AutoCloseable {
       if (credentials.namespace() != null) {
         built.header("Fermata-Namespace", credentials.namespace());
       }
+      if (request.flow() != null) {
+        built.header("Fermata-Flow", request.flow());
+      }
       return sendFrom(new Place(url, 0), built.build(), request.timeout());
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);

@@ -28,6 +28,7 @@ class ClientTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
   private final List<String> queries = new CopyOnWriteArrayList<>();
+  private final List<String> flows = new CopyOnWriteArrayList<>();
 
   private String node(int status, String body) throws IOException {
     return node(status, body, true);
@@ -48,6 +49,7 @@ class ClientTest {
           var sent = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
           requests.add(exchange.getRequestURI().getRawPath() + " " + sent);
           queries.add(String.valueOf(exchange.getRequestURI().getRawQuery()));
+          flows.add(String.valueOf(exchange.getRequestHeaders().getFirst("Fermata-Flow")));
           if (status != HANG_UP) {
             exchange.getResponseHeaders().add("Retry-After", "1");
             exchange.sendResponseHeaders(status, 0);
@@ -63,6 +65,16 @@ class ClientTest {
   @AfterEach
   void stop() {
     nodes.forEach(node -> node.stop(0));
+  }
+
+  @Test
+  void everyTryOfAStartNamesItsFlow() throws IOException {
+    try (var client = Client.of(List.of(node(503, "{}"), node(202, RUNNING)))) {
+      client.async().inFlow("Stühle\n").start("a", "purchase", Map.of()).join();
+      assertThat(flows).containsOnly(Integer.toHexString("Stühle\n".hashCode()));
+      client.start("b", "purchase", Map.of());
+      assertThat(flows).endsWith("null");
+    }
   }
 
   @Test
