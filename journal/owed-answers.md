@@ -14,7 +14,7 @@ and the excess waits at the `Door`, which now has a window for each type. So a t
 | The queue | What the gate knows | What it does |
 | --- | --- | --- |
 | Behind a rate or a limit | The calls that wait, and how fast they leave (`HeldCalls`) | Shuts once a new call would wait for half of its timeout |
-| Behind a standby | How late the next cut is | Shuts after 1 s, and refuses at once after 6 |
+| Behind a standby | How late the next cut is | Shuts after 1 s, and refuses at once after 11 |
 | At a sender of posts | The age of each post (`SenderQueue`) | Paces the starts |
 
 **No clock is stopped.** A timeout that stood still while Fermata held its call would need a stored field, a rule for rewinds, and a new meaning. Holding starts keeps the meaning, and only calls from before can time out.

@@ -93,8 +93,8 @@ public final class StartGate implements Gate {
 
   /** Whether a cut is so late that starts pass only to be refused, since waiting has not helped. */
   boolean isHopeless() {
-    var timings = loop.timings().admission();
-    return cutDelayMillis.getAsLong() > timings.lateCutMillis + timings.doorWaitMillis;
+    long shutMillis = cutDelayMillis.getAsLong() - loop.timings().admission().lateCutMillis;
+    return shutMillis > loop.timings().request().timeoutMillis;
   }
 
   void posted(AwaitedPost post, long ageMillis) {
