@@ -458,6 +458,10 @@ public final class ClientService {
     return grants;
   }
 
+  public ManyReplies manyReplies() {
+    return new ManyReplies(this, loop);
+  }
+
   public ClaimSender claims() {
     return new ClaimSender(this, router, loop, refresher);
   }

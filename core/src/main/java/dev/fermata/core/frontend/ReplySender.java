@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
@@ -32,19 +33,8 @@ record ReplySender(ClientService service, Loop loop) {
       return;
     }
     var id = parsed.get().workflow();
-    var answer =
-        CallResults.answer(parsed.get().call(), status, body).toBuilder()
-            .setCharset(charset)
-            .setPosted(true);
-    var input =
-        Input.newBuilder()
-            .setWorkflow(id)
-            .setArrivedWallMillis(loop.arrivalWallMillis())
-            .setByHand(byHand)
-            .setPosted(true)
-            .setOutranksFailure(true)
-            .setKeepsReceipt(true)
-            .addAnswers(answer);
+    var answer = posted(parsed.get().call(), status, body).setCharset(charset);
+    var input = inputTo(id, loop).setByHand(byHand).addAnswers(answer);
     service.begin(
         id,
         loop.timings().request().timeoutMillis,
@@ -58,13 +48,33 @@ record ReplySender(ClientService service, Loop loop) {
         });
   }
 
-  static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
-    if (response.getRefusal() == HomeResponse.Refusal.OVERLOADED) {
-      clientRequest.refuseForOverload();
-      return;
+  static Answer.Builder posted(ByteString call, int status, ByteString body) {
+    return CallResults.answer(call, status, body).toBuilder().setPosted(true);
+  }
+
+  static Input.Builder inputTo(String workflow, Loop loop) {
+    return Input.newBuilder()
+        .setWorkflow(workflow)
+        .setArrivedWallMillis(loop.arrivalWallMillis())
+        .setPosted(true)
+        .setOutranksFailure(true)
+        .setKeepsReceipt(true);
+  }
+
+  /** Ends the request if its home is overloaded or read-only. */
+  static boolean isTurnedAway(ClientRequest<?> clientRequest, HomeResponse response) {
+    switch (response.getRefusal()) {
+      case OVERLOADED -> clientRequest.refuseForOverload();
+      case READ_ONLY -> clientRequest.deferForReadOnly();
+      default -> {
+        return false;
+      }
     }
-    if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY) {
-      clientRequest.deferForReadOnly();
+    return true;
+  }
+
+  static void onReceipt(ClientRequest<Receipt> clientRequest, HomeResponse response) {
+    if (isTurnedAway(clientRequest, response)) {
       return;
     }
     if (response.hasUnreadable()) {
@@ -72,19 +82,23 @@ record ReplySender(ClientService service, Loop loop) {
       clientRequest.refuse(Why.INVALID, why + response.getUnreadable() + ".");
       return;
     }
-    var receipt = response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt();
-    switch (receipt) {
-      case RECORDED, REPEATED -> clientRequest.done(receipt);
+    clientRequest.end(
+        outcomeOf(response.getSameAnswer() ? Receipt.RECORDED : response.getReceipt()));
+  }
+
+  static Outcome<Receipt> outcomeOf(Receipt receipt) {
+    return switch (receipt) {
+      case RECORDED, REPEATED -> new Outcome.Done<>(receipt);
       case TOO_LATE ->
-          clientRequest.refuse(
+          new Outcome.Refused<>(
               Why.GONE,
               "The call has failed or timed out, was lost or cancelled, or its workflow has ended.");
       case MAY_BE_ASKED_AGAIN ->
-          clientRequest.refuse(
+          new Outcome.Refused<>(
               Why.CONFLICT,
               "The attempt that made this call has ended, so nothing is recorded. Keep the result: its consumer may ask again under the same key.");
       case NO_SUCH_CALL, RECEIPT_UNSPECIFIED, UNRECOGNIZED ->
-          clientRequest.refuse(Why.NOT_FOUND, "No call has that reply token.");
-    }
+          new Outcome.Refused<>(Why.NOT_FOUND, "No call has that reply token.");
+    };
   }
 }

@@ -35,7 +35,17 @@ record ReplyRoutes(ClientService clientService) {
   }
 
   private void replyToMany(Exchange exchange) {
-    ReplyBatch.post(exchange, this::post);
+    var successes = clientService.manyReplies();
+    ReplyBatch.post(
+        exchange,
+        (reply, then) -> {
+          if (reply.status() == 200) {
+            successes.add(reply.token(), reply.body(), then);
+          } else {
+            post(reply, then);
+          }
+        });
+    successes.send();
   }
 
   private void heartbeat(Exchange exchange) {

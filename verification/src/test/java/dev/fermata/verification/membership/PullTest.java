@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.worker.calls.LeasedCall;
+import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,12 +27,14 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers that claim the calls of a service which has no address. */
 class PullTest {
   private static final ByteString JAR = Program.pack(List.of(Pulled.class));
   private static final Map<String, String> PULLED = Map.of("pdf", "pull");
+  private static final ByteString UNKNOWN_CALL = ByteString.copyFrom(new byte[16]);
   private static final long LEASE_MILLIS = 20_000;
 
   private Fleet fleet = Fleet.founded(1, 3, 4, 3);
@@ -84,6 +87,27 @@ class PullTest {
     assertThat(heartbeat(again)).isInstanceOf(Outcome.Refused.class);
     answer(again, "second", _ -> {});
     assertThat(resultOf("w")).isEqualTo(text("first"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'{\"text\":\"x\"}', Done", "'{\"text\":[]}', Refused"})
+  void answersToOneWorkflowThatComeTogetherEachGetTheirOwnOutcome(String second, String outcome) {
+    start("w", "both");
+    var calls = claimAll();
+    var outcomes = new String[3];
+    var replies = clients().manyReplies();
+    var bodies = List.of(text("x"), ByteString.copyFromUtf8(second), text("y"));
+    for (int i = 0; i < 3; i++) {
+      int index = i;
+      var token = i < 2 ? calls.get(i).token() : new ReplyToken("w", UNKNOWN_CALL).text();
+      replies.add(token, bodies.get(i), it -> outcomes[index] = it.getClass().getSimpleName());
+    }
+    replies.send();
+    fleet.scheduler.runFor(1_000);
+
+    assertThat(outcomes).containsExactly("Done", outcome, "Refused");
+    answer(calls.getLast(), "x", _ -> {});
+    assertThat(resultOf("w")).isEqualTo(text("xx"));
   }
 
   @Test

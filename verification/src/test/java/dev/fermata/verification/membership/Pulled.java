@@ -28,6 +28,12 @@ final class Pulled {
     flow.atCommit(RENDER.prepares("confirm", "release"), input);
   }
 
+  @Workflow
+  public static Text both(Flow flow, Text input) {
+    var other = flow.fork(branch -> answerOrFailure(branch, RENDER, new Text("other")));
+    return new Text(answerOrFailure(flow, RENDER, input).text() + other.join().text());
+  }
+
   private static Text answerOrFailure(Flow flow, Operation<Text, Text> operation, Text input) {
     try {
       return flow.call(operation, input);

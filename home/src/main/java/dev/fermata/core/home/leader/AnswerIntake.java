@@ -106,16 +106,28 @@ final class AnswerIntake {
    */
   private void recordIfReadable(Input input, Consumer<HomeResponse> reply) {
     var workflow = Objects.requireNonNull(workflows.find(input.getWorkflow()));
-    var answer = input.getAnswers(0);
-    if (!input.getPosted() || answer.getKind() != Answer.Kind.VALUE) {
+    if (!input.getPosted() || input.getAnswers(0).getKind() != Answer.Kind.VALUE) {
       record(input, reply);
       return;
     }
-    startGates.posted(workflow, answer.getCall(), homeLog.now());
+    for (var answer : input.getAnswersList()) {
+      startGates.posted(workflow, answer.getCall(), homeLog.now());
+    }
     var post = input.toBuilder().setProgram(workflow.start().getProgram()).build();
+    checkFrom(0, workflow, post, reply);
+  }
+
+  /** Several posts are recorded only if all can be read. */
+  private void checkFrom(
+      int index, WorkflowState workflow, Input post, Consumer<HomeResponse> reply) {
+    if (index == post.getAnswersCount()) {
+      recordPost(post, reply);
+      return;
+    }
+    var answer = post.getAnswers(index);
     var type = workflow.calls().answerType(answer.getCall());
     if (type.isEmpty()) {
-      recordPost(post, reply);
+      checkFrom(index + 1, workflow, post, reply);
       return;
     }
     check(
@@ -124,7 +136,7 @@ final class AnswerIntake {
         answer,
         problem -> {
           if (problem.isEmpty()) {
-            recordPost(post, reply);
+            checkFrom(index + 1, workflow, post, reply);
           } else {
             var refusal = HomeResponse.newBuilder().setUnreadable(problem.get()).build();
             homeLog.confirm(() -> reply.accept(refusal));

@@ -454,12 +454,12 @@ public final class Home {
     if (isOutdated(input, workflow)) {
       return HomeResponse.newBuilder().setUnchecked(true).build();
     }
-    var receipt =
+    var response =
         new AnswerRecorder(workflow)
             .record(input, time, repeat -> workflows.keepReceiptOfRepeat(workflow, repeat));
     boolean same =
         input.getByHand() && workflow.calls().hasAnswer(input.getAnswersList().getLast());
-    return HomeResponse.newBuilder().setReceipt(receipt).setSameAnswer(same).build();
+    return response.setSameAnswer(same).build();
   }
 
   private HomeResponse reclaim(WorkflowState workflow, Reclaim reclaim) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Receipt;
@@ -12,8 +13,9 @@ import java.util.function.Consumer;
 
 /** Applies the answers of services to a workflow, and decides what each service is told. */
 public record AnswerRecorder(WorkflowState workflow) {
-  /** Records answers, and returns the last one's receipt. */
-  public Receipt record(Input input, long time, Consumer<Answer> repeated) {
+  /** Records answers, and returns the last one's receipt. Several posts each get their own too. */
+  public HomeResponse.Builder record(Input input, long time, Consumer<Answer> repeated) {
+    var response = HomeResponse.newBuilder();
     var receipt = Receipt.RECEIPT_UNSPECIFIED;
     for (var answer : input.getAnswersList()) {
       if (input.getPosted()
@@ -38,8 +40,11 @@ public record AnswerRecorder(WorkflowState workflow) {
           workflow.receipts.keep(Answers.receipt(answer));
         }
       }
+      if (input.getPosted() && input.getAnswersCount() > 1) {
+        response.addReceipts(receipt);
+      }
     }
-    return receipt;
+    return response.setReceipt(receipt);
   }
 
   /**

@@ -23,6 +23,9 @@ import java.util.List;
 
 /** Validates the messages between a home, its workers and the client services. */
 final class HomeRules {
+  /** A home checks the posts of one request by recursion. */
+  private static final int MAX_POSTS = 64;
+
   private HomeRules() {}
 
   static void check(HomeRequest request, int shards) {
@@ -31,6 +34,7 @@ final class HomeRules {
       case INPUT -> {
         var input = request.getInput();
         require(!input.hasLease() || input.getAnswersCount() == 1, "a lease has one response");
+        require(!input.getPosted() || input.getAnswersCount() <= MAX_POSTS, "it posts too many");
         checkAnswers(input.getAnswersList());
       }
       case CLAIM -> check(request.getClaim());
