@@ -6,6 +6,7 @@ import dev.fermata.client.AttemptFailedException;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Filter;
+import dev.fermata.client.Ids;
 import dev.fermata.client.PulledCall;
 import dev.fermata.client.Query;
 import dev.fermata.client.RefusedException;
@@ -85,6 +86,7 @@ public final class JavaAdapter {
       case "read" -> client.read(Query.of(name)).results().get(0);
       case "list" -> idsInGroup(name);
       case "changes" -> client.changes(name, id, Duration.ofSeconds(20)).changes();
+      case "new_id" -> Ids.timed();
       case "events" -> events;
       default -> throw new IllegalArgumentException(op);
     };

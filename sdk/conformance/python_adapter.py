@@ -93,6 +93,9 @@ class Adapter:
     async def reply(self, name, value):
         await self.client.reply(name, value)
 
+    async def new_id(self):
+        return fermata.timed_id()
+
     async def events(self):
         return events
 

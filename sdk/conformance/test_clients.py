@@ -1,5 +1,7 @@
 """What an application does with a client. Each case runs in all three languages."""
 
+import time
+import uuid
 from decimal import Decimal
 
 import httpx
@@ -24,6 +26,14 @@ def test_a_result_keeps_every_digit_and_character(client, id):
 
 def test_an_id_of_dots_is_no_path(client):
     assert client.do("run", id="..", name="echo", value=VALUE) == VALUE
+
+
+def test_a_timed_id_is_a_uuid_of_version_7_and_of_now(client):
+    id = client.do("new_id")
+    made = uuid.UUID(id.removeprefix("t~"))
+    assert (id, made.version) == (f"t~{made}", 7)
+    assert abs((made.int >> 80) / 1000 - time.time()) < 60
+    assert client.do("run", id=id, name="echo", value=VALUE) == VALUE
 
 
 def test_refusals_have_their_status(client, id):

@@ -61,12 +61,14 @@ const ops = {
   read: async ({ name }) => (await client.read([{ channel: name }])).results[0],
   list: async ({ name }) => {
     const ids = [];
-    for await (const status of client.list({ state: "running", labels: { group: name }, limit: 2 })) ids.push(status.id);
+    for await (const status of client.list({ state: "running", labels: { group: name }, limit: 2 }))
+      ids.push(status.id);
     return ids;
   },
   changes: async ({ id, name }) => (await client.changes(name, { after: id }).next()).value.changes,
   reply: ({ name, value }) => client.reply(name, value),
   events: () => events,
+  new_id: fermata.timedId,
   work: ({ name, lease }) => {
     const worker = client.work(serviceNamed(name), { concurrency: 4, leaseMs: 1000 * lease });
     stop = () => worker.stop();

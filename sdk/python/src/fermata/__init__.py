@@ -3,6 +3,7 @@
 from ._asgi import asgi_app
 from ._client import Client
 from ._errors import AttemptFailedError, RefusedError, UnknownOutcomeError, WorkflowAbortedError
+from ._ids import timed_id
 from ._json import from_json, to_json
 from ._service import Call, Service
 from ._types import Change, ChangePage, Put, Query, Row, Snapshot, Status, Take
@@ -27,5 +28,6 @@ __all__ = [
     "WorkflowAbortedError",
     "asgi_app",
     "from_json",
+    "timed_id",
     "to_json",
 ]
