@@ -9,8 +9,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fermata.stubs.http.AnyNode;
 import dev.fermata.stubs.http.Request;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,6 +35,10 @@ final class StubWorkers implements AutoCloseable {
 
   private static final int REPLIES_OF_A_POST = 250;
   private static final int CHARS_OF_A_POST = 256 << 10;
+
+  /** They send no heartbeats, so they claim no more while this many replies are not yet taken. */
+  private static final int MAX_OWED = 4_000;
+
   private static final long RETRY_MICROS = 50_000;
 
   private final AnyNode cluster;
@@ -41,7 +47,9 @@ final class StubWorkers implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("stub-workers").factory());
   private final List<String> unsent = new ArrayList<>();
+  private final Queue<Runnable> pausedClaims = new ArrayDeque<>();
   private int openPosts;
+  private int owed;
 
   StubWorkers(AnyNode cluster, StubListener listener) {
     this.cluster = cluster;
@@ -50,7 +58,7 @@ final class StubWorkers implements AutoCloseable {
 
   void serve(Service service, StubService stub) {
     for (int i = 0; i < CLAIMS_OF_A_SERVICE; i++) {
-      claim(service, stub);
+      thread.execute(() -> claim(service, stub));
     }
   }
 
@@ -61,6 +69,10 @@ final class StubWorkers implements AutoCloseable {
   }
 
   private void claim(Service service, StubService stub) {
+    if (owed > MAX_OWED) {
+      pausedClaims.add(() -> claim(service, stub));
+      return;
+    }
     long askedAt = Clock.LOCAL.now();
     var path =
         "/v1/services/%s/claims/%s?wait=2s&limit=%d&lease=%dms"
@@ -127,6 +139,11 @@ final class StubWorkers implements AutoCloseable {
   }
 
   private void post(String reply) {
+    owed++;
+    enqueue(reply);
+  }
+
+  private void enqueue(String reply) {
     if (unsent.isEmpty()) {
       thread.execute(this::flush);
     }
@@ -160,10 +177,15 @@ final class StubWorkers implements AutoCloseable {
                     int status = results.get(i).path("status").asInt();
                     var reply = replies.get(i);
                     if (status == 429 || status >= 500) {
-                      after(RETRY_MICROS, () -> post(reply));
+                      after(RETRY_MICROS, () -> enqueue(reply));
+                    } else {
+                      owed--;
                     }
                   }
                   flush();
+                  while (owed <= MAX_OWED && !pausedClaims.isEmpty()) {
+                    pausedClaims.remove().run();
+                  }
                 },
                 thread);
   }
