@@ -37,7 +37,7 @@ A hold with a follower is never applied in slices, and a new leader aborts every
 | A turn for each | 24 s, from an earlier round | |
 | Chains, with the rewinds inside the turn | 6.4, 6.3, 6.5 s | 8.7 s, under a profiler |
 | Rewinding while waiting, and no slow start | | 4.9 s |
-| The decisions of one entry leave together, and at once | | Not measured |
+| A chain's decisions leave together, and at once | | Not measured |
 
 ## Wrong guesses
 

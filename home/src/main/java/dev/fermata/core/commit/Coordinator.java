@@ -163,7 +163,7 @@ public final class Coordinator {
       predecessor.follower = open;
       router.monitor().chained();
     }
-    if (append.getContender().getConflicts() > 0) {
+    if (open.hadTurn()) {
       followable.put(append.getContender().getWorkflow(), open);
     }
     startPreparing(open, false);

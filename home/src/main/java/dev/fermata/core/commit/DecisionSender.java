@@ -68,8 +68,10 @@ final class DecisionSender {
   /** Sends the decision of an attempt that has one. */
   void send(Participant participant) {
     unsent.add(participant);
-    if (sending == null && unsent.size() == 1) {
-      router.soon(this::sendNext); // The same log entry may decide more.
+    if (!router.isCombining() && !participant.commit().hadTurn()) {
+      sendNext();
+    } else if (sending == null && unsent.size() == 1) {
+      router.soon(this::sendNext); // The same log entry may decide the rest of its hold or chain.
     }
   }
 
@@ -92,7 +94,7 @@ final class DecisionSender {
       changes += Math.max(1, participant.changes);
       var decision = Objects.requireNonNull(participant.commit().decision);
       batch.addDecisions(decision);
-      if (participant.commit().attempt.getContender().getConflicts() > 0) {
+      if (participant.commit().hadTurn()) {
         batch.setUrgent(true);
       }
       boolean expected = unsettled.remove(decision.getAttempt());

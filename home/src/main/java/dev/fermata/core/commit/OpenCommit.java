@@ -75,6 +75,11 @@ final class OpenCommit {
     return attempt.getPartsList().stream().anyMatch(part -> part.getShard() == shard);
   }
 
+  /** Only then can it be in a chain, or have others wait in line for it. */
+  boolean hadTurn() {
+    return attempt.getContender().getConflicts() > 0;
+  }
+
   boolean isAborted() {
     return decision != null && !decision.hasPosition();
   }

@@ -52,6 +52,10 @@ final class Combiner {
     this.requests = requests;
   }
 
+  boolean isActive() {
+    return !windows.isEmpty();
+  }
+
   /** Returns whether it has taken the request, to send it later. */
   boolean gathers(PendingRequest ask) {
     var window = windows.isEmpty() ? null : windows.get(keyOf(ask));

@@ -35,7 +35,7 @@ final class OpenRequests {
 
   private static final int PROMPT_REDIRECTS = 2;
 
-  private final Combiner combiner;
+  final Combiner combiner;
 
   private final Owner self;
   private final int lane;

@@ -111,6 +111,11 @@ public final class Router {
     loop.soon(task);
   }
 
+  /** Whether this lane combines its requests about some hot channel. */
+  public boolean isCombining() {
+    return requests.combiner.isActive();
+  }
+
   /** Whether a shard that this lane leads has so many requests that it has them combined. */
   public boolean servesHotChannel() {
     return hosted.hotChannels.anyIsHot();
