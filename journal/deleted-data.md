@@ -25,6 +25,8 @@ It asks for room only for what is alive, and may use half of the disk's slack. A
 
 In the run above, the state fell below a fifth of its size, to 65 MB, within a minute of the purge.
 
+What these compactions do to the p99 under a steady purge is not measured.
+
 **What it misses.** Rows in tables are taken to be of one size. If rows just under 3 KB die among many more tiny ones, the estimate is low, and their room waits for RocksDB's own compactions.
 
 ## Scans

@@ -59,10 +59,12 @@ While a release is on trial, its node can give the old nodes its log, but not it
 | `RollingUpgradeIT` | Two real builds. `NextRelease` compiles the second from the checkout: it wraps every command in a kind that this build does not know, stores the shard's clock differently, and raises the encoding. |
 | `SchemaTest` | No number of `804cb734`'s messages has another meaning now. |
 
-The first run of `RollingUpgradeIT` took 177 s on three cores, most of it in the second compiler of JVMs that live for half a minute. With one compiler and 25 purchases a second it takes 93 s there.
+The first run of `RollingUpgradeIT` took 177 s on three cores, most of it in the second compiler of JVMs that live for half a minute. With one compiler and 25 purchases a second it took 63 to 93 s there, in three runs.
 
 ## Not done
 
+- **The target under load is not measured:** nothing refused and a p99 within 250 ms, at 30% of the limit on three nodes and 60% on six. `./fermata bench rolling-upgrade --nodes 6` judges it. Its one run so far had 15 purchases a second on three crowded cores, with a p99 of 138 ms and a longest wait of 492.
+  Expect the first leads of a new node to be its worst moments. The slow start cannot send it workflows beforehand, since it is of another release than their home.
 - No test rolls the last *release* to this build, since `804cb734` cannot roll. From the next release on, the old side of `RollingUpgradeIT` should be that release.
 - Nothing replays a release's log against its recorded results. The fixtures' logs are applied, and their outcomes checked.
 - A deploy of a program that needs the new release is not refused while releases are mixed.
