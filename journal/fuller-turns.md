@@ -79,3 +79,6 @@ No method has over 3.5%, and those that come closest are system calls. With the 
 1. **Even out the lanes.** In one run the busiest used 91% of its core while others used 77%. The hot item's shard, the positions and the clients' few connections all land where they happen to.
 2. **Compress a diff once, and off the lanes.** Between hosts each link compresses it for itself. By LZ4's speed in the log that is 1.5% of the lanes, and two stalls of 2 ms for each save. Loopback does not show it.
 3. **Fewer lookups of absent keys.** One costs 20 to 25 µs, since it asks the filter of each of six sorted runs.
+
+A harder purchase was timed once against `804cb734`, with both clusters and the driver crowded on three cores: approvals after 35 s, 3 to 18 suppliers, three lines and quotes of 2 KB. With all of the day's changes up to `492fe947`, it took
+18% ±10 less CPU, and the lanes 10% ±5 less. Threads other than the lanes had a third of it, so under that load they would fill the spare core, and spill onto the lanes' cores.
