@@ -49,3 +49,7 @@ The machine was busy with other work, and the driver had a single core.
 The log's thread waits about 0.15 ms a sync for the spare core. Letting it use the lanes' cores too changed neither that nor the rate, and made the lanes wait again.
 
 **Not measured:** what pinning does to a cold start, kernels older than 6.12, and machines whose network interrupts land on the lanes' cores.
+
+One run had two silent deaths with pinned lanes: `bench death-at-peak --scale 0.2 --rate 1500`, on three nodes of one lane that shared six cores, with ZGC and the warm-up forced on. Every promise held over 82,589 commits, but it **missed the scenario's targets widely**:
+the affected purchases had a p99 of 17.8 s, and 17,979 starts were refused. The first death cost under 0.3 s of leadership. The second came four seconds after the first node had rejoined, still warming up, and three shards were without a leader for 5 s.
+Three lanes were near their limit before any death, so two could not carry the load. There was no run without pinning beside it, so its share in this is not known.
