@@ -46,6 +46,8 @@ A hold with a follower is never applied in slices, and a new leader aborts every
 - **That teams need a slow start.** It began at 2, and wasted 1.8 s while the crowd's arrival made each round slow. Once members rewind first, they have shown that they fit before they join.
 - **That time in a team shows a slow contender.** One team lapsed, its 128 members each asked for a long turn of their own, and that cost 1.1 s.
 - **That the oldest may always pass.** An older contender that came back from its rewind broke the team in progress. It now waits for that one team.
+- **That a tuple without a position is always treated as new.** A retry that has yet to repeat what it said dates the data that it reads, to doubt the replies that came before.
+  An undated offer slipped past that rule. Such a run now gets no offer (`Find.needs_dates`). This was found by reading, and no run showed it.
 - **That the crowd can skip its first, doomed attempt**, once a worker has seen its claim turn false. The review then began before the last answer was in the log, and had to load again.
   658 of 1,000 fell back to single turns. Logging the answer first would cost one of the commands that it saves. It was dropped.
 

@@ -247,6 +247,11 @@ public final class ReplyGuard {
     refuseIf(isUnread || isInDoubt(), isUnread, branch, "a tuple on " + match.subject());
   }
 
+  /** Whether {@link #noteNewData} would need the time of what the run reads now. */
+  boolean needsDates() {
+    return isGuarding() && isBehind();
+  }
+
   /**
    * Notes when the tuples were put that a retry reads while it is behind. If it has had to wait for
    * them, a reply may have come meanwhile.

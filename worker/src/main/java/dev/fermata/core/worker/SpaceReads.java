@@ -55,7 +55,7 @@ final class SpaceReads {
    * always asked, or the commit would keep holds elsewhere while it waited for that shard.
    */
   @Nullable Found guess(Find find, ConflictRetry retry) {
-    var staged = find.getLinearizable() ? null : retry.offer(find);
+    var staged = find.getLinearizable() || find.getNeedsDates() ? null : retry.offer(find);
     if (staged != null) {
       hasUncheckedOffer = true;
       return staged;

@@ -121,6 +121,7 @@ public final class PageCache {
   private boolean readsLinearizably;
   private long bytes;
   private boolean allowsGuesses = true;
+  private boolean needsDates;
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
   /** Whether some of those bytes were fetched for matches that have ended. */
@@ -232,6 +233,11 @@ public final class PageCache {
   /** A worker may guess the page for some copies of one tuple, but never that for all of them. */
   public void allowGuesses(boolean allowed) {
     allowsGuesses = allowed;
+  }
+
+  /** A worker may offer a take what another workflow has staged, which has no position yet. */
+  public void askForDates(boolean isNeeded) {
+    needsDates = isNeeded;
   }
 
   /** An ordinary page can lack an acknowledged commit, which only the check of a claim finds. */
@@ -504,6 +510,7 @@ public final class PageCache {
                 ? 0
                 : copies)
         .setTaker(steer ? workflow : "")
+        .setNeedsDates(steer && needsDates)
         .build();
   }
 
