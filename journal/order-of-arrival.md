@@ -20,6 +20,18 @@ a timer is followed by its wait's last read, and no reply follows a timeout befo
 - Two pages are not read at one time, so a later tuple was seen without the earlier one. The blocked matches now read once more.
 - Positions were also used while a rewound run lacked old calls. A message is older than the replaced price, so it came before its question, and paused the run.
 
+## The worker's order was not the log's
+
+Seed 238 gave three inputs to their waits as "message, tuple, tuple", although the first tuple had been acknowledged before the message was sent. The wake with an earlier answer had been delayed by 90 ms, so the worker had the message ahead of it.
+`Arrivals` reasons that an input came before a tuple if one that was recorded later did. It took the worker's order for the order of recording, and that old answer then vouched for the message.
+
+The home had refused only a timer that overtook a message. So two messages, or two posted answers, could also change places whenever a wake was lost. Two things changed:
+
+- **The home refuses any append whose worker had the messages, responses and timeouts in another order than the log.** The worker then loads the history. So that this is rare, an answer is not forwarded early while an earlier one is being written without that, as a gathered or large one is. Cancellations and replies to messages are exempt, since the workflow's own appends make them.
+- **An input with a position is compared with a tuple by that alone.** A message may be recorded long after it got its position, so the inference was unsound even in the log's order.
+
+The other option was a chain of wakes, in which each names the answer before it and a worker loads at a gap. That needs no flag in the log, but every path that sends or drops a wake must keep the chain, and nothing would check it.
+
 ## Limits
 
 - Of three or more equal tuples, all but the last count as first. Commits that shared a combined hold count as the last of them.

@@ -108,17 +108,73 @@ The reader proposed to drop the exemption of exact patterns, except for tuples t
 and the exemption is just that of undeclared counted stock. To drop it would have paused those programs.
 Binding a waiver to the changed values, like an acceptance, was considered too. A busy balance changes again before any operator can act, so its pause could never have been waived.
 
+## What a third reading found
+
+This one began with the two wrong answers that were still listed, and then asked of each exemption in `ReplyGuard` which reply could pass for it. Each row has a test in `PolledRepliesTest` or `OldRepliesTest`.
+
+| The wrong answer | The cause | The fix |
+| --- | --- | --- |
+| A rewind that an earlier release had finished kept its yes | See [bug 2000](bugs/2000-finished-rewind-keeps-its-yes.md), which has a neighbour | A pause before the next reply, deed or commit |
+| A message that came too late left a timeout early | The retry would have been paused at that message, so there was none | The run is retried, and the message stays too late. See below. |
+| A stray message let a deed follow a sleep early | It put off the restart of timers until the end | It puts that off only until a new deed is due |
+| A yes without fields that was there by the first look bought at a new price | Such a look was taken for one at stock | The exemption is gone, and counts are dated |
+| A yes on the price's own channel bought at a new price | A retry could read anything again on a channel that had held data | After it has spoken, only a false match or a tuple that it has already read is data |
+| A yes that came while there was no price bought at the next one, as a tuple, a message or a post | Only a reply from before the review was in doubt, but the retry may wait for days for its tuple | The doubt extends to the position of the tuples that the retry reads while it is behind |
+| A loop that looks before it asks bought at a new price | The first look preceded all that was said, so its channel passed for data | What a retry finds in place of nothing is dated like any reply. It passes the guard only if the retry has begun at that look. |
+
+### A message that came too late
+
+A run has ended with timeouts alone, a tuple has changed, and a late message lies unread. Its timers must run again. The options were:
+
+| Option | Verdict |
+| --- | --- |
+| Let the timeout stand | The wrong answer that was listed. |
+| Retry, and pause at the message | A rename would pause an order that has merely expired. |
+| Retry, and give the wait the message | A yes at 900 buys at 90,000. |
+| Drop the message, as a waiver does | Its sender is told that it was read, and a retry that takes another path loses a command. |
+| Hold it while the retry waits for a timer that had fired before | Built first. A deadline from the clock gives a timer with another length, and so another key. One of several hundred seeds of 25 dialogues paused for that. |
+| **Hold it while the retry reads what its replay had read** | Built. The replay has shown that this path ends without the message. |
+
+The hold ends at any other read, when a newer message would be stuck behind it, or when the run rests with no timer. A wait that then takes the message is paused, as before.
+This replaced the rule that retried a later match first in order to spare an unread message.
+
+### Counts, and tuples without fields
+
+A count now has the date of its latest tuple. The first page of its census has those dates anyway, and the shard adds one to the total of an exact pattern. A count of more than a page has no date, and so is a reply.
+With that, the exemption of tuples without fields had only one use left: undeclared stock that is put between a call and a take. That run is the same, event for event, as one whose yes came before its first look, so the exemption went, and with it the state that tracked polls and timers.
+The doctors' roster needs no declaration any more. The price is that a program with undeclared stock fetches a position for each check before a call. The simulation's coins had to be declared: after a migration has cut the journal at a count, nothing says that its channel was data, and two seeds paused.
+
+### Which pauses no rule can remove
+
+The hot counter, the work queue and counted stock were meant never to pause. They do not if their calls are questions or are answered in the response, and all their matches precede their calls. Each other shape has a twin that must pause, with the same journal:
+
+| Should go on | Must pause |
+| --- | --- |
+| Takes a counter, makes a deed whose answer is posted, and puts the counter back | Debits a balance, and then gets a posted approval |
+| Takes a job, calls, and takes a second job that was put meanwhile | Takes a request from an inbox, mails, and takes the reply from that inbox |
+| Takes a counter, calls, and rewrites a second counter | Reads a price, mails, and rewrites the slot into which the approver has put her decision |
+
+Three rules were tried on paper. "It never blocked" fails because a paused or backlogged workflow finds its yes at once. "It puts on the same channel" fails on the third twin.
+"The match would have succeeded when the workflow spoke" fails on a record that is polled until it says approved, unless a further replay at an old snapshot shows that the program would have waited. Snapshots last only a day. So `asStock()` stays the way to tell them apart.
+
+### Dialogues that look
+
+The simulated dialogues now also poll, or look once after a sleep, by `peek`, `tryTake`, an exact read and three kinds of count, with and without fields. A late reply makes such a look false, so these scripts may be paused, and are judged on what they commit.
+In a copy of the simulation with 25 dialogues in each seed, 9 seeds of about 40 never finished. A peek is put off until the claims have been checked. That check found a harmless change, its review took the run's sandbox, and the reloaded run put the peek off again, for ever.
+A run that has just been loaded no longer puts off a peek, since no guess is ever stored unchecked. The dialogues found none of the wrong answers above: their fare is replaced in one transaction, has a channel of its own, and is asked about before the first look.
+
 ## What it costs, and what is left
 
 - A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.
-- Undeclared data that is rewritten after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
+- Undeclared data that is put after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
+- So does a tuple that a retry finds where the run before it found none, if an earlier match has changed too, and any that is read again after a cut without a review.
+- Nothing dates the removal of a tuple. So it is no reply, and one that falls between a review and the retry's own read puts no earlier reply in doubt. Nor is an input dated that comes to a workflow which waits for no tuple, before its first retry has appended.
+- A retry gets the old results of its peeks. One that asks anew and polls by `peek` therefore misses a new reply for as many looks as the run before it had made.
 - After a reply no timer starts again, and a workflow that listens may send a deed after a timeout that began before the change.
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
-- A look for tuples without fields is no reply, unless a timer has fired in the run or the workflow has polled that channel. It has the shape of counted stock.
-- A count does not date its tuples, so any count above zero that follows a call or a report is a reply, unless its channel is stock.
-- A workflow that release 804cb734 had finished rewinding keeps the replies that it was given then ([bug 2000](bugs/2000-finished-rewind-keeps-its-yes.md)).
+- A loop that asks again between looks which claim something is paused when its yes comes, since that yes follows a look which it makes false. One that peeks is not.
 - Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
-- The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored.
+- The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored. The third reading's fixes added about 170 lines more than they removed.
   The estimate of 1,100 new lines had left out the guard, the dating of tuples and the order of old answers.
 
 ## A retry of a wide fork took minutes
@@ -131,4 +187,14 @@ The first full run of the tests found `RewoundLimitsTest` still busy after seven
 | A timer's first firing was found by reading the whole call table. | An index from a timer to its restarts. | Over 40 s, when it was stopped |
 | Each answer copied the list of all old calls into the stored state. | Copy it once for each append. | 33 s |
 
-That is still four times what it was. Each step of such a retry looks at every branch, and each append carries the list of old calls.
+That was still four times what it had been. A profile with 2,270 samples then showed no single cause:
+
+| Share | Where | Since then |
+| --- | --- | --- |
+| 19% | `OldCalls` looked at every branch about five times in each step | 8%. It looks only if the next answer is an old one. |
+| 9% | Each append copies the list of old calls, which has 19,000 timers, or 152 KB | The same |
+| 6% | The review replays all 19,000 events, where the transcript just cut them off | The same |
+| 8% | Checkpoints, which list all calls that are used | The same |
+
+The class took 44 s before and 31 s after, in one run each on four busy cores. The list is the part that a real cluster would notice, since the home stores it with each append of such a retry.
+The cure is to know an old timer by its place among the answers at the cut. That place is not stable today, because answers are evicted and reordered.
