@@ -122,6 +122,11 @@ This one began with the two wrong answers that were still listed, and then asked
 | A yes that came while there was no price bought at the next one, as a tuple, a message or a post | Only a reply from before the review was in doubt, but the retry may wait for days for its tuple | The doubt extends to the position of the tuples that the retry reads while it is behind |
 | A loop that looks before it asks bought at a new price | The first look preceded all that was said, so its channel passed for data | What a retry finds in place of nothing is dated like any reply. It passes the guard only if the retry has begun at that look. |
 
+Two of those fixes first went too far. A tuple that was taken away and put back counted as new data, which `MigratedAnswersTest` showed. And the peek that follows a failed `tryRead(exactly(…))` counted as a reply, which seed -21959 showed.
+A retry may now find a false match's old result, and may read its channel anew until it says more.
+
+The same seeds found that a migration to equal code could be refused (22085). The old program's trial had stopped with a call still to be taken over, and the new one's a step later. Only the old program is now asked whether it has sent all its calls.
+
 ### A message that came too late
 
 A run has ended with timeouts alone, a tuple has changed, and a late message lies unread. Its timers must run again. The options were:

@@ -201,7 +201,9 @@ public final class Conversation {
     }
     if (dated.getReplyTo() == 0 && guard.isBehind()) {
       // Further copies of a tuple without fields bring no new value.
-      guard.noteNewData(pages.cameBy(match.wants(), finding, it -> !match.takesBareCopies(it)));
+      guard.noteNewData(
+          Inputs.hashOf(match.digest(), finding),
+          pages.cameBy(match.wants(), finding, it -> !match.takesBareCopies(it)));
     }
     return dated;
   }

@@ -233,7 +233,11 @@ public final class ReplyGuard {
     }
     var doubt = state.getDoubt();
     boolean wasFalse = !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
-    boolean isData = wasFalse || (isData(match) && hasFoundBefore(match, finding));
+    boolean followsAFalseMatch =
+        doubt.getSaidAtFalseMatchesList().contains(interpreter.outputs().hash())
+            && !doubt.getEmptyLooksList().contains(match.digest());
+    boolean isData =
+        wasFalse || (isData(match) && (followsAFalseMatch || hasFoundBefore(match, finding)));
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
     if (readsAgain(match)
@@ -256,9 +260,9 @@ public final class ReplyGuard {
    * Notes when the tuples were put that a retry reads while it is behind. If it has had to wait for
    * them, a reply may have come meanwhile.
    */
-  void noteNewData(@Nullable Position putAt) {
+  void noteNewData(long read, @Nullable Position putAt) {
     var doubt = state.getDoubt();
-    if (putAt != null && doubt.hasRetriedAt()) {
+    if (putAt != null && doubt.hasRetriedAt() && !doubt.getFalseReadsList().contains(read)) {
       state.getDoubtBuilder().setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), putAt));
     }
   }
@@ -410,7 +414,7 @@ public final class ReplyGuard {
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
         doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels().clearOlder();
-        doubt.clearFalseMatches().clearEmptyLooks();
+        doubt.clearFalseMatches().clearEmptyLooks().clearSaidAtFalseMatches();
         for (var mailbox : interpreter.calls().mailboxes()) {
           int until = interpreter.mailroom().deliveredTo(mailbox);
           doubt.addOlderBuilder().setMailbox(mailbox).setUntil(until);
@@ -434,6 +438,11 @@ public final class ReplyGuard {
     var kept = new ArrayList<>(doubt.getFalseMatchesList());
     kept.removeIf(it -> terms.hasPosition() && empty.contains(it));
     doubt.clearDataChannels().addAllDataChannels(channels);
+    var said = union(doubt.getSaidAtFalseMatchesList(), terms.getSaidAtFalseMatchesList());
+    doubt.clearSaidAtFalseMatches().addAllSaidAtFalseMatches(said);
+    if (terms.hasPosition()) {
+      doubt.clearFalseReads().addAllFalseReads(terms.getFalseReadsList());
+    }
     doubt.clearEmptyLooks().addAllEmptyLooks(empty);
     doubt.clearFalseMatches().addAllFalseMatches(union(kept, terms.getFalseMatchesList()));
   }

@@ -253,6 +253,8 @@ public final class Review {
       var it = change.getValue();
       if (!it.hasTimedOut() && (it.was().getPicksCount() > 0 || change.getKey() == match)) {
         terms.addDataChannels(it.channel()).addFalseMatches(it.digest());
+        terms.addFalseReads(Inputs.hashOf(it.digest(), it.was()));
+        terms.addSaidAtFalseMatches(timeline.saidAt(change.getKey()));
       }
     }
     terms.setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));

@@ -154,6 +154,11 @@ final class Timeline {
     return List.copyOf(repliesToMessages.tailMap(match, false).values());
   }
 
+  /** What the run had said by this match on the space. */
+  long saidAt(long match) {
+    return Objects.requireNonNull(reads.get(match)).said();
+  }
+
   /** What the run has read as data from this match on, before it said anything more. */
   List<Read> dataFrom(long match) {
     var later = reads.tailMap(match, true);

@@ -187,8 +187,14 @@ final class AskedQuestions {
     hasComeToRest = true;
     var run = execution.interpreter();
     var calls = run.calls();
-    if (run.tree().branches().stream().anyMatch(it -> Conversation.listens(it.waitingFor))
-        && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall())) == null) {
+    // Only the old program must have sent its calls. The hash shows whether the new one makes the
+    // same, however far it has come with taking them over.
+    boolean hasMoreToAsk =
+        migration.getBaselineOnly()
+            && calls.firstSender(it -> Outputs.mayAsk(it) && !calls.isRecorded(it.getCall()))
+                != null;
+    if (!hasMoreToAsk
+        && run.tree().branches().stream().anyMatch(it -> Conversation.listens(it.waitingFor))) {
       atOpenWait = hashOfCalls();
       reports.noteReply(ShownReports.NEXT_REPLY);
     }
