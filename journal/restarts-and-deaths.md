@@ -1,0 +1,84 @@
+# Restarts, deaths and cold starts
+
+**Most of the harm came from where leads went, and from when a node said that it was ready. Detection and the election were already near their floors. Two better warm-ups were built, and both lost.**
+
+## The problem
+
+At 60% of capacity, on nodes of two cores, the documented rolling restart refused up to 52% of the starts, one survivor took all of a dead node's shards, and a cold cluster refused work for 38 s.
+`bench silent-death`, `rolling-restart` and `cold-start` now measure the three, with every result checked.
+
+Unless a table says otherwise, a figure here is one run on a busy 32-core machine, of which the nodes had eight or nine cores and the driver one or two.
+
+## Where a failover's time goes
+
+Three nodes, six shards and 800 purchases a second. The leader of two shards and of the control group was frozen, and it was the first death in that cluster's life. The times come from log lines that were added for the run.
+
+| Phase | Ended after, ms | Took | Floor | What sets the floor |
+| --- | --- | --- | --- | --- |
+| The first follower suspects the leader | 136 | 136 | 175 to 200 for both | 50 ms of quiet, 125 ms for a ping, and a tick of 25 |
+| The second one does | 193 | 57 | | A vote needs both |
+| The election | 207 to 213 | 14 to 20 | About 3 | Two round trips and two syncs |
+| The term's first entry, and the entries that no diff had covered | 209 to 216 | 2 to 3 | About 1.5 | One round trip and a sync |
+| The shard's leader is built and opened | 217 to 223 | 7 to 8 | Not counted | |
+| The first purchases that waited have their acks | About 275 | 50 to 60 | About 4 | One calm commit. We did not divide this phase |
+| The last purchases whose client or service had been talking to the dead node | 879 | | 800 | The client's own patience |
+
+So the cluster needs 280 ms, of which 70% is the detector's deliberate wait. We left that alone: it already stretches by itself after a late answer, and halving it would gain 90 ms at the price of false elections on a busy machine.
+
+**The longest waits are not the cluster's.** A long poll or a posted answer that has gone to a frozen node ends only when its sender gives up. The benchmark's clients and services give a node 700 to 800 ms, and the Java client gives it up to 1.5 s.
+No change in a node can bring those purchases under 500 ms. We did not shorten the benchmark's patience, since that would be a gain of the benchmark. The scenario judges them apart, and that target is missed.
+What would help users is a client that sends a request to a second node once a probe is 200 ms late. Every request is safe to repeat. It needs probes every 100 ms, which 300 nodes with many clients may not bear. It was not built.
+
+A handover back to a node that had been restarted stopped its shard for 35 to 38 ms: 18 to 22 for the election, which is cold code there, and 13 to 15 to open the leader.
+
+## Named successors
+
+| Option | Verdict |
+| --- | --- |
+| Let the control leader move the preferred leaders when a node is down | Rejected on paper. It hears of a death after 2.5 s, and each shard would then fail over twice. |
+| A successor for each group, stored in the view | Not needed. It would be one more stored field that can be out of date. |
+| **A function of the view** (`Successors`) | Chosen. It evens out nodes first, and then lanes. |
+
+Why did one survivor take everything? A follower refuses a pre-vote while it still trusts the leader, and the detector is one for the whole node. So the node that noticed first was refused in every group, and the node that noticed last won them all.
+Now the other voters put off their first request by 75 ms, and a voter that refused a request answers it again when it gives up on the leader itself. Both only delay or repeat a message, so safety does not depend on them.
+A successor with a shorter log loses at once, and the winner then hands over. A stopping node uses the same names.
+
+## Ready and settled
+
+A node was ready when its log had arrived. Now it must also have applied what it missed, which it does at once, where it used to wait up to 3 s for a diff that could not come. Until then the view shows it as warming, so it is neither set aside as slow nor given workflows.
+
+That is not enough for a rolling restart. In a run that went on at "ready", the second node handed three leads to the first, 0.1 s after that one's warm-up had ended, and each second's p99 was 943 to 1,670 ms for seven seconds.
+
+| Option | Verdict |
+| --- | --- |
+| Keep a node unready until it has led for a while | Rejected. Clients would keep away from it, so its gateway would stay cold, and no node would be ready beside a dead one. |
+| A stopping node waits for its peers | Rejected. A stop of all nodes would wait too, and so would the stop of a broken one. A drain of a machine in Kubernetes therefore still goes by readiness alone. |
+| A survey of all replicas for each probe | Rejected. The route needs no token, and would cost hundreds of packets. |
+| **A judgement from the view and the heartbeats' list of acting leaders** (`Settling`) | Chosen. Any node can answer for the whole cluster, at no cost. |
+
+## Cold starts
+
+After a start of all nodes, the first one up won all seven groups, and the slow start kept them there for 8 to 13 s after "ready". The waits were 4 s meanwhile, and 820 starts were refused. They fell to under 0.5 s as the leads left.
+A slow start protects clients only if the leader is warmer than the node that it waits for. So a replica that has itself just started hands over at once.
+
+We expected the warm-up to be the next cause, since it reaches neither the gateway, nor the transport, nor RocksDB. One node on three cores was killed and started, and got its load as soon as it was ready:
+
+| Warm-up | Purchases a second | Ready after, s | The first 10 s: p50, p99 in ms | The next 10 s: p99 |
+| --- | --- | --- | --- | --- |
+| **Three nodes in memory, as it is** | 600 | 12.3 | 26, 95 | 24 |
+| [Three real nodes in the same process](experiments/failover/practice-cluster.patch), with real sockets, RocksDB and HTTP, and freezes | 600 | 17.3 | 63, 858 | 53 |
+| **As it is** | 800 | 14.3 | 42, 249 | Under 30 |
+| [The same, and then 2,500 more bookings of eight calls](experiments/failover/longer-warm-up.patch) | 800 | 21.7 | 41, 172 | Under 30 |
+
+**Wrong guess.** The real nodes got through only 800 bookings in 15 s, and the first real seconds were then worse. We suppose that they leave the optimizer a long queue, with profiles of another program, but did not measure that.
+They would also need ports, a scratch folder and certificates of their own. The longer script bought almost nothing for its 7 s. Each is a single run on a busy machine, so the first may deserve another try with four quiet cores.
+
+## Setting aside for steal
+
+On 300 machines, nodes were set aside 154 times in five minutes for time that their hosts took, and the leads went to machines that led a shard already. The rule was that most machines must have time to spare, and 234 of them held nothing.
+Now the successors themselves must have it. That has a unit test, and has not run on many machines.
+
+## Not built
+
+- **Diffs for an absent member.** A returning node still applies what it missed on its lanes. It has no work then, and applying warms the code that it will need as a leader.
+- **Replaying in slices after a kill.** The replay still keeps a lane silent, for 1 to 4 s in these runs. A clean stop now flushes, which leaves it almost nothing to replay.
