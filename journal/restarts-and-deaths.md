@@ -1,6 +1,6 @@
 # Restarts, deaths and cold starts
 
-**Most of the harm came from where leads went, and from when a node said that it was ready. Detection and the election were already near their floors. Two better warm-ups were built, and both lost.**
+**Most of the harm came from where leads went, and from when a node said that it was ready. Detection and the election were already near their floors. A cold start at 60% of the limit still refuses work, because of the compiler. Two better warm-ups were built, and both lost.**
 
 ## The problem
 
@@ -8,6 +8,35 @@ At 60% of capacity, on nodes of two cores, the documented rolling restart refuse
 `bench silent-death`, `rolling-restart` and `cold-start` now measure the three, with every result checked.
 
 Unless a table says otherwise, a figure here is one run on a busy 32-core machine, of which the nodes had eight or nine cores and the driver one or two.
+
+## Results
+
+Three nodes on 12 cores of a 32-core AMD EPYC machine, with 8 shards and default flags, at 2,700 purchases a second. That is 60% of the manual's limit; we did not search for these builds' own. The two scenarios ran at once, on the machine's two halves.
+"After" is `f7bed33b`, and "before" is the same with this page's changes reverted. They ran alternately. The machine's cores waited 3, 2 and 21 s for their host in the runs before, and 3, 3 and **156** s in those after.
+
+| p99 in ms, unless stated | Target | Before | After |
+| --- | --- | --- | --- |
+| **A silent death.** Calm | | 23; 18; 22 | 45; 21; not seen |
+| Needs a lost shard, in the first 500 ms | 500 | 357; 353; 366 | 431; 423; about 480 |
+| Needs none, in that time | 100 | 115; 171; 248 | 179; 226; not seen |
+| Later, while the node is away | 100 | 79; 104; 70 | 62; 65; not seen |
+| Its client or service was talking to that node | 500 | 868; 872; 901 | 933; 980; not seen |
+| The most shards on one survivor | 4 | 5; 5; 5 | 4; 4; not seen |
+| While it returns: until ready before, until settled after | 100 | 97; 90; 119 | 84; 77; **3,246** |
+| Refused | 0 | 0; 0; 0 | 0; 0; not seen |
+| **A cold start.** Ready after, s | 20 | 16.1; 17.0; 17.1 | 17.9; 17.1; 23.6 |
+| Refused | 0 | 6,493; 9,159; 7,796 | 3,524; 2,525; **16,324** |
+| From 10 to 20 s after "ready" | 50 | 2,460; 2,033; 527 | 336; 838; 1,830 |
+
+The last run's death was cut off by our time limit while it printed, so most of its figures, and its checker's verdict, were not seen. The checker passed the other eleven.
+
+**The first half second after a death has become slower, by about 70 ms, and we do not know why.** The new leaders were in place as soon as before: after 208 to 276 ms, against 194 to 257. One guess is that both survivors now run a failover's code for the first time, where only one did.
+Another is the second handover, after a longer log has won. Purchases that need no lost shard are slowed too, in both builds, which points to the lanes: the backlog of 250 ms arrives at once on six lanes in place of nine.
+
+**A rolling restart** has run only once, on eight cores of a busy machine, at 800 a second with six shards. It took 124 s, refused nothing, repeated no call, and had a p99 of 82 ms. The second in which a node stopped had 332 to 505.
+
+**What stands in the way of a cold start** is the optimizing compiler. It needs about 30 s of CPU on each node, and can begin on the real paths only when the real load does. Three nodes thus need 90 core-seconds, which is 7.5 s if all 12 cores did nothing else. The waits did end about ten seconds after "ready".
+For that time the lanes run profiling code, and serve less than is offered. So the target needs a warm-up that really compiles those paths, or a JDK that caches machine code.
 
 ## Where a failover's time goes
 
