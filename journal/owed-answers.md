@@ -80,3 +80,42 @@ One run of 804cb734 changed the limit's settings every 13 s. The rows without a 
 | 2 | 8 | 1,590 | 35 | 118 |
 
 A third of the throughput buys a third of the wait, so we left the settings alone.
+
+## On a quiet machine
+
+Three nodes on 12 cores of a 32-vCPU AMD EPYC, with nine shards. All but the inline flood shared the machine with another of these runs, and had a driver of only four cores. The floods lasted 30 s, and not a minute.
+**These are one or two runs each, and not three.** The virtual CPUs waited 22 s for their host during the runs of the old code, and 1 to 9 s during the others. Every run's results were checked, and none was wrong.
+
+| | Before (the commit before the gates) | After | Target |
+| --- | --- | --- | --- |
+| Posted flood: aborted or timed out | It collapsed while it warmed up at 800 a second, and never found a limit | **0; 0** | 0 |
+| Goodput, in limits | | 1.16; 1.11 | 0.9 |
+| p99, and that of the second half, ms | | **670**, 166; **162**, 124 | 150 |
+| Normal again, s | | 5; **6** | 5 |
+| Inline flood: aborted; goodput; normal again | Not run | 0; 1.48; 5 s | 0; 0.9; 5 |
+| p99, and that of the second half, ms | | **421**, 155 | 150 |
+| Mass approval over 1,000 connections: all answered, s | Not run | **39** | 25 |
+| Needless aborts; others refused; their p99, ms | | 0; 0; **764** | 0; 1%; 250 |
+| Flash sale at 9,000 a second: the sale refused; others refused | 27%; 26% | 39%; **11%** | 1% of the others |
+| The others' p99, with the wait to get in, s | 4.7 | **7.6** | 0.25 |
+
+The goodput is compared with the limit. The most that a cluster can commit is higher, and we did not search for it.
+
+## Sleepers
+
+A crowd's answers and resumes were in the same queues as those of new purchases, and any of them that waited for a second held back all starts. Workflows that began over 5 s ago are now a tenant of their own.
+While their work waits, starts keep an eighth of the limit. With half, as any other tenant has, a flood of purchases that park for long would let in more than it can finish.
+
+At three tenths of the size, on three lanes, the others' p99 was 393 ms and none was refused. While the quotes came, their resumes took 11 to 15 ms. While the approvals came, the lanes were 8 ms late,
+a replicated write took 30 to 50 ms, and the others' resumes 66 to 114, though they hardly waited in the scheduler.
+
+## What stands in the way
+
+- **The first seconds of a flood.** The second halves are near the target, and the wholes are not. A gate sees a queue only after two rounds of posts, and a lane lets in a second of starts before their commits come. We did not look at those seconds one by one.
+  A bound on how fast a type's rate of starts may rise would cure both, but would delay every honest burst.
+- **The pool's floor.** 96 connections carry 17,000 to 19,000 posts a second, so one post takes 5 ms with its way there and back. It needs one replicated write. A service that needs more should post many answers in one request.
+- **A mass approval is bound by the processors.** It took 401 CPU-seconds, which is 33 s of 12 cores, on nodes that had run for half a minute. 25 s need a quarter less work for each answer.
+  The others' wait is the lanes' lag during the approvals. A lower target for the lag while a crowd waits would halve it, by the table above, and make the approvals half as long again.
+- **The flash sale's bystanders.** In virtual time 1% of them are refused, at eight times the capacity. On one real node with two lanes none was, and their p99 was 187 ms while 22% of the sale was refused. There the hot lane let in a third fewer starts than the other. On three nodes 11% were refused, which is the share of one shard in nine. So we guess that the hot item's lane, which serves all homes' prepares first,
+  has no room for the starts of its own home. Nothing tells the other homes to let in fewer of that flow. The driver may also have been short of cores.
+- **Backlogs still have six classes.** `StartGates` owns the decision to hold or refuse a start. `Assignments`, `DeferredWorkflows`, `Overflow`, `Gathering`, `ActiveRuns` and `RunPermit` are as they were.
