@@ -48,6 +48,8 @@ A hold with a follower is never applied in slices, and a new leader aborts every
 - **That the oldest may always pass.** An older contender that came back from its rewind broke the team in progress. It now waits for that one team.
 - **That a tuple without a position is always treated as new.** A retry that has yet to repeat what it said dates the data that it reads, to doubt the replies that came before.
   An undated offer slipped past that rule. Such a run now gets no offer (`Find.needs_dates`). This was found by reading, and no run showed it.
+- **That anyone may leave the line to rewind.** With a crowd added to its load, the simulation's seed 1004 never finished. The home had memory for one attempt, and put off the oldest contender's.
+  Each time that one asked anew and left to rewind, a younger one got the turn, took the memory, and failed on the returning elder. Now only a contender with an older one ahead of it may leave.
 - **That the crowd can skip its first, doomed attempt**, once a worker has seen its claim turn false. The review then began before the last answer was in the log, and had to load again.
   658 of 1,000 fell back to single turns. Logging the answer first would cost one of the commands that it saves. It was dropped.
 
@@ -60,4 +62,4 @@ The next team could begin as soon as the last one's decisions are logged, or sha
 ## Tests
 
 `ChainedCommitsTest` runs a crowd under cancels, loss and a kill, beside readers. Each number names its writer, so a value that never committed cannot pass for another.
-The simulation counts `CHAINED_HOLD`, about twice in a seed. With a crowd of twelve increments added to its load, 70 seeds had 6,500 such holds, 9 backups, 13 promotions and 17 reshardings, and no failure. The stories `chain*.txt` and `turns-of-a-team.txt` have each rule.
+The simulation counts `CHAINED_HOLD`, about twice in a seed. With a crowd of twelve increments added to its load, 70 seeds had 6,500 such holds, 9 backups, 13 promotions and 17 reshardings, and no failure. 90 more found the livelock above. The stories `chain*.txt` and `turns-of-a-team.txt` have each rule.

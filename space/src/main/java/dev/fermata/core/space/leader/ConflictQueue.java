@@ -117,10 +117,13 @@ final class ConflictQueue {
         && contested.getFirst().puts();
   }
 
-  /** Rewinds are most of a turn's work, and outside the turns all lanes can do them at once. */
+  /**
+   * Rewinds are most of a turn's work, and outside the turns all lanes can do them at once. The
+   * oldest contender stays in line, or a younger one could get in its way each time.
+   */
   private boolean hasTimeToRewind(QueueEntry newcomer) {
     return newcomer.team != 0
-        && channelQueues.containsKey(newcomer.contested.getFirst().channel())
+        && isKeptBack(newcomer.contender, newcomer.contested.getFirst(), false)
         && wouldBeOvertaken(newcomer);
   }
 
