@@ -9,6 +9,7 @@ that was busy with other work; the pages say which.
 | [Continuations](continuations.md) | How a branch resumes in another JVM |
 | [Claims against locks](claims-against-locks.md) | How a workflow waits for a day and locks nothing |
 | [Never fetched twice](never-fetched-twice.md) | What that promise can mean |
+| [Workers that pull](workers-that-pull.md) | Where the tries of one claim meet, why a lease is a sender, and what pulling costs |
 | [Width](width.md) | Each interface on small and large inputs; wide joins; late readers |
 | [Late requests](late-requests.md) | Why no sender can rule them out, and the one rule that bounds them |
 | [Rewinds](rewinds.md) | One rule in place of 4,000 lines of guesses: deeds, questions, pasts and conflicts |
@@ -73,6 +74,9 @@ that was busy with other work; the pages say which.
 | [Damage](damage.md) | Scrubbing, and repairing one replica without losing its vote |
 | [Large shards](large-shards.md) | Copying and backing up a shard that goes on changing |
 | [Upgrades](upgrades.md) | Switching a format on, the read-only mode, and converting what earlier releases stored |
+| [Rolling upgrades](rolling-upgrades.md) | Handing each group from one release to the next, and the gap that is left |
+| [Deleted data](deleted-data.md) | Estimating garbage from a state's files, scans past deleted rows, and versioned buckets |
+| [Ids that expire](ids-that-expire.md) | The horizon, whose clock it goes by, and ids as hashes |
 | [Placement and founding](placement-and-founding.md) | Where replicas go, and how a cluster begins |
 | [Many nodes](many-nodes.md) | Followers that lead, proxies for positions, a lost long poll, and steal time |
 | [Six machines, and 300 cores](six-and-many-machines.md) | Bytes and not packets, uneven leads, and where one item stops. [The earlier figures](earlier-scale-page.md) |
@@ -116,6 +120,16 @@ that was busy with other work; the pages say which.
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
 | [Three hundred nodes](three-hundred-nodes.md) | What broke on real machines |
 | [Where the time goes](where-the-time-goes.md) | Each phase of a purchase beside its limit, on 6 and 300 machines, and why the slowest were slow |
+| [The yardstick](yardstick.md) | Seeing a step of 2% on a machine whose runs differ by 10% |
+| [Huge pages](huge-pages.md) | Getting them for ZGC's heap without a setting, and how large the heap grows |
+| [Pinned lanes](pinned-lanes.md) | The tail was lanes that waited for a core; when it is safe to pin them |
+| [Fuller turns](fuller-turns.md) | Lanes with roles, direct links, many shards, fewer lanes, and what still separates a purchase from the skeleton |
+| [The data path of a workflow](data-path.md) | Where the interpreter's, the calls' and the home's time goes; packs of answers; which waits are cached; why a flat record for a step lost |
+| [Chained commits](chained-commits.md) | A hot counter commits in chains: each step's time, and what stands in the way of 2 s |
+| [One write](one-write.md) | The phases from the last answer to the ack, and the trial and model of a commit in one write |
+| [Cheaper commits](cheaper-commits.md) | What routing, the gateway and the commit cost, and the cuts that did not pay |
+| [Owed answers](owed-answers.md) | Holding starts for a queue at a sender, a rate or a standby; flows at the door; sleepers; where a flood's time goes |
+| [Restarts, deaths and cold starts](restarts-and-deaths.md) | Where a failover's time goes, named successors, `/health/settled`, and two warm-ups that lost |
 | [Answers wait on disk](answers-on-disk.md) | A scratch file in place of five mechanisms that each lost calls |
 | [Fitting a container](fitting-a-container.md) | Bounds for the memory outside the heap, and what they cost |
 | [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |
