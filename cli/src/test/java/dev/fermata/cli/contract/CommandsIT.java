@@ -172,6 +172,6 @@ class CommandsIT {
   @Test
   void anUnknownOutcomeNamesTheRandomIdToRepeatItWith() {
     var put = fermata("put", "seats", "tosca", "--cluster", "http://127.0.0.1:1", "--patience", 0);
-    assertThat(put.fails()).containsPattern("--id [-0-9a-f]{36}");
+    assertThat(put.fails()).containsPattern("--id t~[-0-9a-f]{36}");
   }
 }
