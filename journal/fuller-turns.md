@@ -60,6 +60,31 @@ Not built, because its bound is far from the half that we wanted. Three clusters
 At 25 a second nothing is batched, so a purchase has its 15 syncs and about 35 packets however many lanes there are. An idle cluster's cost is its heartbeats and pings, and the ticks of 25 ms by which it finds a dead node within 125 ms.
 In a profile of three real nodes, sending and receiving those and sleeping between them had half of the lanes' time, the ticks a quarter, and ZGC's director a tenth as much again. Halving either figure therefore means finding failures later.
 
+## All of the day's changes together
+
+**The target is missed.** It was twice the rate of `804cb734` within a p99 of 50 ms, for half the CPU. `fc6a98db` has all of the day's work on the data path and the commit too. At a like median it carries about 1.2 to 1.4 times the rate, for about four fifths of the CPU.
+
+```sh
+./fermata bench --shards 9 --rate 4000 --then 6000,7000,8000 --warm-up 30 --duration 7 --reads 0.1 --loops 6 --server-cores 0-11 --driver-cores 12-31
+```
+
+The builds took turns on a quiet machine of 32 virtual cores, and `804cb734` had `--then 5000`. The CPUs waited 0.4 to 3.2 s a run for their host. Nothing was refused, and every promise held.
+
+| A second | Build | p50 / p99 ms, in each run | CPU ms a purchase |
+| --- | --- | --- | --- |
+| 4,000 | `804cb734` | 24 / 75; 18 / 62; 38 / 88 | 2.62; 2.58; 2.69 |
+| 5,000 | `804cb734` | 43 / 94; 35 / 73; 39 / 88 | 2.10; 2.11; 2.14 |
+| 4,000 | `fc6a98db` | 14 / 41; 12 / 50.1; 15 / 49.6 | 2.45; 2.32; 2.46 |
+| 6,000 | `fc6a98db` | 39 / 99; 23 / 95; 39 / 495 | 1.77; 1.72; 1.78 |
+| 7,000 | `fc6a98db` | 71 / 166; 46 / 104; 43 / 98 | 1.62; 1.58; 1.60 |
+| 8,000 | `fc6a98db` | 75 / 1,431; 58 / 1,164; 62 / 486 | 1.43; 1.42; 1.40 |
+
+No rate below 4,000 was run, so the old limit within 50 ms is not known. The new one is about 4,000.
+
+**That is less than the single steps promised.** Huge pages and pinning alone had shown 1.1 and 1.15 times. One suspect is that the lanes were not pinned for long enough. The first node's log shows a pin of ten seconds or more only once or twice in a run,
+but each later rate had only eleven seconds of load, after a pause that unpins them, so the log cannot tell. A node that gives up or spills also runs on its neighbours' lanes' cores, and may make those give up too.
+The next step is to measure for what share of the time the lanes are pinned on 12 cores, in windows of 30 s, and against the same build without pinning.
+
 ## What stands in the way
 
 With pinned lanes, the lanes are the limit: they take 1.2 to 1.7 ms a purchase at a median wait of 15 to 20 ms, by the state of the host. Nine lanes at 85% need 0.95 ms for 8,000 a second.
