@@ -21,6 +21,9 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** It has a thread for each core, and takes whatever the others leave. */
   private static final Needs SPARE_TIME = new Needs(2, 19, false);
 
+  /** It runs on one thread for a quarter of an hour, so it starts with the first classes. */
+  private static final Needs ONE_LONG_THREAD = new Needs(1, 5, false);
+
   /** It pins three clusters to the machine's first cores, on which nothing else may run. */
   private static final Needs OWN_CORES = new Needs(9, 0, false);
 
@@ -37,6 +40,8 @@ record Needs(int cores, int niceness, boolean downloads) {
           new Needs(3, 0, true),
           "replication/SimulationTest",
           SPARE_TIME,
+          "testkit/RandomListenersTest",
+          ONE_LONG_THREAD,
           "verification/PlantedBugsIT",
           new Needs(3, 10, false),
           "verification/SimulationTest",
