@@ -162,6 +162,17 @@ class PolledRepliesTest {
   }
 
   @Test
+  void aPeekAfterAFailedPinIsNoReplyInARetry() {
+    start("pinsItsPrice", "");
+    var question = boss.next();
+    replace(PRICE, 900, 950);
+    replace(RATE, 1, 2);
+    question.answer(new Amount(0));
+
+    assertThat(run.result(Long.class)).isEqualTo(1_900);
+  }
+
+  @Test
   void aPeekThatARetryRepeatsIsStillAReply() {
     start("peeksAfterAnotherMatch", "");
     approve();

@@ -184,6 +184,18 @@ final class Polls {
   }
 
   @Workflow
+  static long pinsItsPrice(Flow flow, Text unused) {
+    var rate = flow.read(RATE);
+    var price = flow.peek(PRICE).orElseThrow();
+    flow.call(MAIL, new Text("please"));
+    if (flow.tryRead(PRICE.exactly(price)).isEmpty()) {
+      price = flow.peek(PRICE).orElseThrow();
+    }
+    flow.call(ASK, new Amount(0));
+    return rate.cents() * price.cents();
+  }
+
+  @Workflow
   static long asksTwice(Flow flow, Text unused) {
     var price = flow.read(PRICE);
     flow.call(ASK, price);
