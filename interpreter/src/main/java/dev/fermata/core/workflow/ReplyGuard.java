@@ -233,17 +233,17 @@ public final class ReplyGuard {
     }
     var doubt = state.getDoubt();
     boolean wasFalse = !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
+    boolean wasEmpty = doubt.getEmptyLooksList().contains(match.digest());
     boolean followsAFalseMatch =
-        doubt.getSaidAtFalseMatchesList().contains(interpreter.outputs().hash())
-            && !doubt.getEmptyLooksList().contains(match.digest());
+        !wasEmpty && doubt.getSaidAtFalseMatchesList().contains(interpreter.outputs().hash());
     boolean isData =
         wasFalse || (isData(match) && (followsAFalseMatch || hasFoundBefore(match, finding)));
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
     if (readsAgain(match)
-        || (isSilent && wasFalse)
+        || (wasFalse && interpreter.outputs().hash() == 0)
         || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
-        || (isData && isOlder && match.onlyRead() != null)
+        || (isData && isOlder && !wasEmpty && match.onlyRead() != null)
         || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
       return;
     }
@@ -421,7 +421,7 @@ public final class ReplyGuard {
         }
       }
       if (terms != null) {
-        addData(doubt, terms);
+        addData(doubt, terms, wasBehind);
       }
       if (terms != null && unsays) {
         doubt.setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), terms.getPosition()));
@@ -431,11 +431,13 @@ public final class ReplyGuard {
     catchUp();
   }
 
-  private static void addData(Doubt.Builder doubt, RetryTerms terms) {
+  private static void addData(Doubt.Builder doubt, RetryTerms terms, boolean wasBehind) {
     var channels = union(doubt.getDataChannelsList(), terms.getDataChannelsList());
     var empty = union(doubt.getEmptyLooksList(), terms.getEmptyLooksList());
-    // An empty look may find what has come only if the latest review has begun the retry there.
+    // An empty look may find what has come only if each retry that is behind has begun there.
     var kept = new ArrayList<>(doubt.getFalseMatchesList());
+    var added = new ArrayList<>(terms.getFalseMatchesList());
+    added.removeIf(it -> wasBehind && empty.contains(it) && !kept.contains(it));
     kept.removeIf(it -> terms.hasPosition() && empty.contains(it));
     doubt.clearDataChannels().addAllDataChannels(channels);
     var said = union(doubt.getSaidAtFalseMatchesList(), terms.getSaidAtFalseMatchesList());
@@ -444,7 +446,7 @@ public final class ReplyGuard {
       doubt.clearFalseReads().addAllFalseReads(terms.getFalseReadsList());
     }
     doubt.clearEmptyLooks().addAllEmptyLooks(empty);
-    doubt.clearFalseMatches().addAllFalseMatches(union(kept, terms.getFalseMatchesList()));
+    doubt.clearFalseMatches().addAllFalseMatches(union(kept, added));
   }
 
   private static <T> List<T> union(List<T> some, List<T> more) {

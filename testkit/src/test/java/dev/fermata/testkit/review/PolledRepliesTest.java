@@ -172,6 +172,30 @@ class PolledRepliesTest {
     assertThat(run.result(Long.class)).isEqualTo(1_900);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "count"})
+  void aYesToALaterQuestionReachesNoEarlierLook(String how) {
+    start("looksBetweenQuestions", how);
+    boss.next().answer(new Amount(0));
+    var later = boss.next();
+    approve();
+    later.answer(new Amount(0));
+
+    assertDoubtsAReply(run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take", "count"})
+  void aRetryFromALookKeepsTheDoubtOfAChangedQuestion(String how) {
+    boss.answer(it -> it);
+    start("pollsBesideAListener", how);
+    replace(PRICE, 900, 90_000);
+    assertThat(boss.requests()).containsExactly(new Amount(900), new Amount(90_000));
+    approve();
+
+    assertDoubtsAReply(run);
+  }
+
   @Test
   void aPeekThatARetryRepeatsIsStillAReply() {
     start("peeksAfterAnotherMatch", "");

@@ -183,6 +183,31 @@ final class Polls {
     return price.cents();
   }
 
+  /** Looks once for a yes to the price, and then asks something else. */
+  @Workflow
+  static long looksBetweenQuestions(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    flow.call(ASK, price);
+    boolean isApproved = isApproved(flow, how);
+    flow.call(ASK, new Amount(0));
+    flow.count(RATE); // A new claim has all of them checked before the wait.
+    flow.await(DECIDE.next(), HOUR);
+    return isApproved ? price.cents() : 0;
+  }
+
+  /** Its listener is blocked on the space, so each change is noticed at once. */
+  @Workflow
+  static long pollsBesideAListener(Flow flow, Text how) {
+    var price = flow.read(PRICE);
+    var listener = flow.fork(branch -> branch.read(STOCK));
+    flow.call(ASK, price);
+    while (!isApproved(flow, how)) {
+      flow.sleep(HOUR);
+    }
+    listener.cancel();
+    return price.cents();
+  }
+
   @Workflow
   static long pinsItsPrice(Flow flow, Text unused) {
     var rate = flow.read(RATE);
