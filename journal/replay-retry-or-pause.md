@@ -120,7 +120,8 @@ This one began with the two wrong answers that were still listed, and then asked
 | A yes without fields that was there by the first look bought at a new price | Such a look was taken for one at stock | The exemption is gone, and counts are dated |
 | A yes on the price's own channel bought at a new price | A retry could read anything again on a channel that had held data | After it has spoken, only a false match or a tuple that it has already read is data |
 | A yes that came while there was no price bought at the next one, as a tuple, a message or a post | Only a reply from before the review was in doubt, but the retry may wait for days for its tuple | The doubt extends to the position of the tuples that the retry reads while it is behind |
-| A loop that looks before it asks bought at a new price | The first look preceded all that was said, so its channel passed for data | What a retry finds in place of nothing is dated like any reply. It passes the guard only if the retry has begun at that look. |
+| A loop that looks before it asks bought at a new price | The first look preceded all that was said, so its channel passed for data | What a retry finds in place of nothing is dated like any reply. It passes the guard unasked only if the retry has begun at that look, and the workflow had said nothing before it. |
+| A yes to the old question, or to a later one, reached a look that had found nothing (seed 46) | The yes made that look false, and the match at which a retry begins was exempt from all doubt | The same rule. A retry without a review no longer takes such a channel for data. |
 
 Two of those fixes first went too far. A tuple that was taken away and put back counted as new data, which `MigratedAnswersTest` showed. And the peek that follows a failed `tryRead(exactly(…))` counted as a reply, which seed -21959 showed.
 A retry may now find a false match's old result, and may read its channel anew until it says more.
@@ -166,7 +167,7 @@ Three rules were tried on paper. "It never blocked" fails because a paused or ba
 
 The simulated dialogues now also poll, or look once after a sleep, by `peek`, `tryTake`, an exact read and three kinds of count, with and without fields. A late reply makes such a look false, so these scripts may be paused, and are judged on what they commit.
 In a copy of the simulation with 25 dialogues in each seed, 9 seeds of about 40 never finished. A peek is put off until the claims have been checked. That check found a harmless change, its review took the run's sandbox, and the reloaded run put the peek off again, for ever.
-A run that has just been loaded no longer puts off a peek, since no guess is ever stored unchecked. The dialogues found none of the wrong answers above: their fare is replaced in one transaction, has a channel of its own, and is asked about before the first look.
+A run that has just been loaded no longer puts off a peek, since no guess is ever stored unchecked. Of the wrong answers above, the dialogues found only the last. Their fare is replaced in one transaction, has a channel of its own, and is asked about before the first look.
 
 ## What it costs, and what is left
 
@@ -179,7 +180,7 @@ A run that has just been loaded no longer puts off a peek, since no guess is eve
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
 - A loop that asks again between looks which claim something is paused when its yes comes, since that yes follows a look which it makes false. One that peeks is not.
 - Each review replays from the checkpoint before the match, and a run that goes on with false claims is reviewed again before it next says something. With more than 1,000 events to replay, it skips one append for each thousand. A load from the home is reviewed anew.
-- The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored. The third reading's fixes added about 170 lines more than they removed.
+- The aim was less code than the transcript had, and that is missed. In `core` about 2,870 lines of Java went and 3,140 came, which include the review in a sandbox, `--accept`, and the reading of what earlier releases stored. The third reading's fixes added about 200 lines more than they removed.
   The estimate of 1,100 new lines had left out the guard, the dating of tuples and the order of old answers.
 
 ## A retry of a wide fork took minutes
