@@ -260,7 +260,7 @@ No result was wrong in these. The nodes had 6 cores.
 | A distant worker never sent its calls | [Late requests](late-requests.md#a-sender-that-is-too-far-away) |
 
 Also fixed: [2000](bugs/2000-finished-rewind-keeps-its-yes.md), a rewind that an earlier release had finished kept its old yes; [a vote timed out while its home had no leader](bugs/vote-times-out-in-an-outage.md);
-[the worker's order of inputs](order-of-arrival.md#the-workers-order-was-not-the-logs); and [six more wrong answers of rewinds, and a peek that never ended](replay-retry-or-pause.md#what-a-third-reading-found).
+[the worker's order of inputs](order-of-arrival.md#the-workers-order-was-not-the-logs); and [seven more wrong answers of rewinds, and a peek that never ended](replay-retry-or-pause.md#what-a-third-reading-found).
 So are [the old backup without stamps](bugs/old-backup-has-no-stamps.md), and [the token store that was added late](proving-disks.md).
 
 Two bugs came and went with [chained commits](chained-commits.md), and were in no release. An undated staged tuple could hide an early reply from a retry's guard. That was found by reading, and its cure, `Find.needs_dates`, has no test of its own.
