@@ -1,7 +1,7 @@
 # A hot counter commits in chains
 
 **The waiters for a counter that have one home share a turn, and commit as a chain.** 5,000 increments took 6.3 to 6.5 s with the first version, where they had taken 24.
-Later steps shortened that by a further 40% on a busy machine. **The target of 2 s is missed.**
+Later steps took 4.9 s in one run on fewer, busy cores. The final code, with the two fixes below, has not been timed. **The target of 2 s is missed.**
 
 ## The problem
 
