@@ -48,6 +48,26 @@ Clusters of one build differ by about 1.5% on the standard purchase, and by up t
 
 So steps 1 and 2 do nothing for the slow purchase, packs save 8%, and the cache's rule 15%. The clusters were saturated, so those p99s are of queues. Each cluster had a soft heap of 2 GB, and a larger one would make the rule worth less.
 
+## With the approval after a minute
+
+All changes from 804cb734 to 733cfb64, not only those above. Three yardsticks ran at once on the machine of 32 cores, twice, and its CPUs waited for their host for 4.4 and 0.8 s. Calls went over HTTP/2, and every purchase that ended committed.
+
+```sh
+./fermata yardstick ../before --warm-up 100 --windows 14 --approval-ms 60000 --suppliers 3-18 --lines 3 --terms-bytes 2048
+```
+
+| Pair | All CPU, ms | Of that the lanes | The collector | Purchases a second | Mean wait from approval to ack, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 6.09 → 4.67 | 3.13 → 2.58 | 1.00 → 0.49 | 384 → 476 | 11.1 → 0.24 |
+| 2 | 6.97 → 4.34 | 3.45 → 2.53 | 1.63 → 0.50 | 342 → 513 | 0.92 → 0.32 |
+| 3 | 5.87 → 4.63 | 2.83 → 2.75 | 1.38 → 0.70 | 419 → 485 | 0.45 → 1.24 |
+| 4 | 5.85 → 3.95 | 2.91 → 2.46 | 1.39 → 0.42 | 399 → 530 | 0.35 → 0.95 |
+| 5 | 5.65 → 3.94 | 2.91 → 2.48 | 1.44 → 0.46 | 403 → 533 | 0.48 → 0.53 |
+| 6 | 5.73 → 4.62 | 2.82 → 2.71 | 1.42 → 0.82 | 426 → 465 | 0.50 → 4.27 |
+
+A purchase takes 19 to 38% less CPU, and about half of that saving is the collector's. The windows of pairs 3 and 6 were very uneven: the command's own figures for them are −21% ±15 and −5% ±22.
+The wait for the ack was longer in four pairs, and each build once had a mean of several seconds. Both clusters were saturated, and the loop does not limit the approvals that arrive. We did not find out why those waits arose.
+
 ## The decisions
 
 **Answers that have arrived** (`ArrivedAnswers`). A timeout must not fire while the sender holds the answer, so each answer was entered twice in a map that all lanes share.
