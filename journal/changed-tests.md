@@ -1352,3 +1352,144 @@ A model that wrote none of these changes read them against 804cb734 and against 
 | `ExecutionHarness`, `ThrowingTest`, `PagedCountTest`, `ReservedPagesTest`, `RandomWaitsTest` | **No demand has changed.** | They follow new signatures, or print more. The harness's `rewindIfStale` is now also true if a review only lets the run go on. |
 
 No dialogue of the simulation looks for its reply with `count`, with an exact pattern or with `peek`, so the judge says nothing about those.
+
+## With rolling upgrades, pulled calls, chained commits and the work on speed
+
+Each author's list is followed by a second reading, by one who wrote none of those changes. Authors and readers are models. The readers read the changes, and did not run them.
+
+### Rewinds
+
+| Test | Before | Now | Why |
+| --- | --- | --- | --- |
+| `OldRewindsTest` | An expected failure | The mark is gone | Bug 2000 is fixed. No assertion changed. |
+| `OldReleasesIT.expectRewindsToRepeatNothing` | `rewound` and `rewound-checkpointed` of 804cb734 committed with no operator | They must be paused over a reply, like those of the other releases, and give the same result after a waiver | Stricter. The old expectation was bug 2000. |
+| `PolledRepliesTest.undeclaredCountedStockIsNoReply` | Undeclared stock that came after a call paused nothing | `norIsDeclaredStockThatComesAfterIt`, with the channel declared; `whatWasThereBeforeTheCallIsNoReply`; and `aYesThatIsThereByTheFirstLookBuysAtNoOtherPrice` | **Looser on progress, stricter on safety.** The old run has the same journal as one whose yes came before its first look, and that one bought at 90,000. |
+| The simulation's `Accounts` | Coins undeclared | Coins are stock | **The program was changed to pass** (seeds 10 and -20968). It is the same change of the rule: after a migration's cut, a count of undeclared coins that were put since the call is a reply. |
+| `ProbesTest.oneDoctorStaysOnCall` | The roster was declared as stock | It is undeclared again | Stricter. Counts are dated. |
+| The simulation's `DialogueJudge` | Timers were checked only if the customer had sent no reply | They are also checked if all replies were messages that no wait took | Stricter. |
+| The same, for the new steps that look | | A script with a look that claims something may be paused, and so may one with a peek and a bound fare or seat. A peek's "nothing" is not held against a timely reply if the script changes with the fare. | New scripts only. Those without looks are judged as before, but are now a smaller share. A look must not report a yes that nobody has sent. |
+| `LateMessagesTest` | `setMayHaveOlderRewinds` | `setHasRewinds` | The field was renamed. |
+| `planted/replay-keeps-old-timers.patch` | | Refitted | The same mistake. It was not run again. |
+
+**The second reading.**
+
+Read: all changed test and checker lines, and most of the product diff (not the last part of ce05da525's PageCache, nor 3bbb3ff80 beyond today's ReplyGuard). Nothing was run for it.
+- `RacingInputsTest`, `LateMessagesTest`, `Polls.listensForAnHour`: a parameter, a renamed field and a further case. As strict.
+- `OldReleasesIT`: workflows that 804cb734 rewound now must pause and be waived, where they went on. That follows the fix of bug 2000, and `OldRewindsTest` lost its `@KnownBug`. As strict. Users see it, so the changelog needs it.
+- `PolledRepliesTest.undeclaredCountedStockIsNoReply` became `norIsDeclaredStockThatComesAfterIt`, and the simulation's `Accounts.COINS` became stock. **Not the same promise:** undeclared tuples without fields may now pause a workflow that 804cb734 retried. It is deliberate and in docs/rewinds.md, but it breaks programs that followed the released docs, so the changelog needs the upgrade step (`asStock()`). The change to `Accounts` followed a failed seed. Its coins are stock by the manual's rule, so I accept it.
+- `DialogueJudge`: `looksMatter`, `mayRepeatPeeks` and `isSteady` excuse more, but only for scripts with the new looking steps, so old scripts are judged as before. `hasHadAReply` excuses fewer than `mayHaveHadAReply` did. As strict for what was there. For scripts that look, "a needless pause" is hardly checked.
+- `ReplyGuard.noteNewData` ignored a tuple without a position. With chained commits that could have been a wrong answer; fixed by `Find.needs_dates`.
+
+### Chained commits
+
+- `CoordinatorStoriesTest` applies a `Decide` as `Home` now does, and `StoryRunner` has new verbs.
+- `SpaceModelTest`, `SlicedCommitsTest` and `ExtraIndexModelTest` are unchanged, but the capacity 2 that they give a cache of channels now means bytes, so it keeps one channel and not two. That evicts more often.
+- `ConflictRetryTest` passes one more argument. `Fleet` has a hook that wraps the logs.
+- The planted `position-before-prepare` and `take-trusts-its-ticket` are refitted, and make the same mistakes. `missed/chain-outlives-a-cancel` is new.
+
+**The second reading.**
+
+Read: the chain's safety path (`Attempts`, `Coordinator`, `PreparePhase`, `Holds`, `Escrow`, `Space.commit`, `DecisionSender`, `InDoubtResolver`, `Chain`) and all removed test lines. Not read: most of `ConflictQueue`, and the cache of channels. Nothing was run for it but the seeds.
+- I found no way to lose data or answer wrongly. A follower's position is above its predecessor's on both paths, its commit is conditional in the log, and both a settle and an inquiry give a shard the decisions in the chain's order.
+- `stories/coordinator/failover.txt`: two lines of the expected output moved. `CoordinatorStoriesTest`, `StoryRunner` and `ConflictRetryTest` only follow the code. As strict.
+
+### Overload
+
+- `DoorTest`: its helper follows the new signatures (a window for each type, a flow, a gate that is open). Its starts now have a deadline of 10 s and can be refused by the home, which counts as a refusal. No assertion changed. Three tests are new.
+- `bench overload --variant flood` is replaced by `bench flood`. That counts waits from when an answer was ready, and is stricter in goodput (90% for 80), recovery (5 s to a p99 of 50 ms, for 10 s to three times the calm p99) and aborts. It keeps the bound on memory. It no longer demands that something be refused.
+- `bench flash-sale` follows the new targets, which are **looser**: the others' p99 may be 250 ms (100 before), and 1% of them may be refused. Refusals of the sale itself, of which none were allowed, are only reported. Purchases name their flows. It now fails for any abort but `sold-out`, and tells the checker of starvation as `bench` does, which allows a repeated keyed call then.
+- `bench mass-approval` is stricter: 25 s for 45, and targets for the others' p99 and refusals.
+- The driver obeys `Retry-After`, where it waited one second.
+
+**The second reading.**
+
+- `DoorTest`: as strict. Only its helper changed, and a refusal by the home now counts as a refusal, which can only fail more.
+- `bench flood` for `overload --variant flood`: stricter in goodput, waits and recovery. It drops "something was refused", which the bound on memory and the waits cover. Both excuse repeats by an "overload" fault.
+- `bench mass-approval`: stricter.
+- `bench flash-sale`: **looser**, as its author says. 250 ms and 1% for the others are the stated targets. Two things go beyond those: the sale's own refusals are no longer judged, and `noteStarvation` lets the checker excuse repeated calls and lost once calls during the rush. A bench, and no test in CI.
+- The driver's `Retry-After`: follows the contract. Refused purchases come back later, so figures of floods are not comparable with earlier ones.
+- Product code (`Door`, `ShardAdmission`, `StartGate(s)`, `SenderQueue`, `HeldCalls`, `BodyParser`): all of it only delays or refuses starts before they are proposed, and the windows and gates are bounded. I found nothing that loses data or answers wrongly.
+  `SenderQueue` also paces a type whose pulled calls queue for their workers, since their answers are posts. `docs/pull-workers.md` now says so.
+
+### Workers that pull
+
+No existing check was weakened or deleted. Additions to existing tests:
+- `OpenApiIT` and `NamespacesIT` also ask the new routes, as both demand of every route. `CheckerTest` has two cases for `ONE_LEASE`. `ChaosIT` has one more run, with `--calls=pull` (about 55 s, after or before the two long ones).
+- The simulation has one more load, `JobLoad`, in three seeds of ten. That changes what each seed does.
+- `StubService` decides a call in `take`, for pushed and pulled calls alike. A pushed call's arrival is now read just after its body is parsed, and no longer just before.
+- The first run of the new `bench pulled-backlog` failed `FETCHED_ONCE` 21,706 times, since the new stub workers claimed without bound and sent no heartbeats. **The stubs were changed, not the system or the checker**: they now pause at 4,000 owed answers.
+  This changed a workload after a failure. A second reader agrees that a repeat after a lease has run out is what the contract promises, so the checker could not pass such workers. But they were also the only test of claims under a backlog of answers. That the cluster grants claims while answers wait is listed as a known issue.
+
+**The second reading** was of the removed lines alone. None of them is an assertion.
+
+### Failover
+
+- `GroupReconcilerTest`, `StoppingLeaderTest`: the constructor of `GroupReconciler` lost its last argument, which both gave as `false`. That is now the default.
+- `KubernetesIT.anUpgradeNeverTakesAPodWhileAnotherIsDown`: pods now have an address, and a mock answers `/health/settled`. All earlier assertions stay, and one is added: no ready pod goes while the probe says 503.
+- `OpenApiIT` asks the new route.
+
+**The second reading** was of the removed lines alone. None of them is an assertion.
+
+### Rolling upgrades and ids
+
+| Test | Was | Is | Why it is as strict |
+| --- | --- | --- | --- |
+| `FormatSwitchTest.nothingChangesWhileOneNodeCannotReadTheFormat` | n1 and n2 new, n1 back, n3 new | n1 new and back, then n2 and n3 new | The same end state and assertions. After a second node there is no way back now, and `RollingUpgradeTest.aNodeThatGoesBackTooLateStillVotes` has the old order. |
+| `Fleet` | A node's format was only reported | Its replicas act by it | `FormatSwitchTest` and `ArchiveUpkeepTest` now go through real handovers. |
+| `OldReleasesIT` | Asserted `Lineage.FORMAT == Formats.OLDEST` | That line is gone | So is the constant: a lineage goes by the build's own format. |
+| `replication`'s `Simulation`, `SimulationTest`, `HashMachine`, `Server`, `World` | | They can mix releases, and healing is a method | The old cases have the same faults, seeds and demands. Only a replica of an earlier release than its leader is excused from applying. |
+| The whole simulation | | Seeds with `seed % 6 == 5` also upgrade every node | They tell other stories, with all the old checks and `ONE_RELEASE`. |
+| `Shop`, `LocalReplicasTest`, `promotion-drops-releases.patch` | | A constructor more, an argument more, refitted | No assertion changed. |
+| The scenario `soak` | The memory of all nodes, and no faults | Timed ids, deploys, deaths and a bound on the p99. Memory is that of the one node that never dies | The same limits on growth. |
+
+**The second reading.**
+
+| Changed test | Verdict |
+| --- | --- |
+| `FormatSwitchTest.nothingChangesWhileOneNodeCannotReadTheFormat` | Same assertions, but another history: it no longer shows that a node can go back after two of three were upgraded. That follows from the product's new rule, and the old order is in `RollingUpgradeTest`. Accepted. |
+| `OldReleasesIT` | Only the assertion on a deleted constant went. As strict. |
+| `replication`'s `Simulation`, `SimulationTest`, `HashMachine`, `Server`, `World` | The old cases run with `mixesReleases` off, where `onlyStoresTheLog` is never true and `clientsHaveLeft` is never set. As strict. |
+| `Fleet`, `LocalReplicasTest`, `ArchiveUpkeepTest` | No assertion changed. |
+| `soak` | Memory is judged on one node, where it was the sum. A leak on a follower's or a leader's path still shows. As strict. |
+
+Read for loss and wrong answers: `FormatHandover`, `LocalState`'s changes, `UsedIds`, `IdExpiry`, `ReleaseFilter`, `EmptyRanges`, `Database.scan`, `Compactor`. I found none. Not read: the whole simulation's changes, `CopyIntake`, and the image formats.
+One remark: `S3Store.delete` now lists and deletes every version of the name. If anybody creates that name again between the delete and the listing, the new object goes too. That is safe only while no deleted name is ever reused, which I did not check. It also removes versions that an owner keeps against mistakes, so it needs a line in the changelog.
+
+### Lanes
+
+No existing test was changed or deleted. `BatchWindowTest` and `JvmFlagsTest` each gained a case.
+
+**The second reading.**
+
+- **Changed tests: none weakened.** `BatchWindowTest` and `JvmFlagsTest` only gained a case; the other four test classes are new.
+- **Nothing found that can lose data or answer wrongly.** A sync is only delayed (by at most 1.5 ms), never skipped. `MADV_COLLAPSE` does not change what memory holds. `Marks` uses the same folder as before.
+- Small: `DistantTimers` no longer fires timers strictly by due time. After a stall those of one 134 ms span fire in the order in which they were set, and two with the same delay can swap. `Loop.after` promises no order, and the simulation does not use this class. Its `cancel` is safe only on the lane, where Netty's was safe anywhere; I did not check every caller.
+
+### The data path
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| `ReopenedCallTest` | It holds its answer through `newHolder().hold(call)`, in place of `add` and `remove`. | The same call is held for the same 18 s. |
+| `FrameWriterTest`, `OldestFirstTest`, `ClientSessionTest`, `SessionsTarget` | They give a session a `HeaderBlock`, in place of Netty's headers and a detector of secrets. | The assertions are unchanged. `FrameWriterTest` still decodes with Netty and compares all headers, and has a new case for each length of an integer. |
+| `planted/purged-outcome-stays-cached.patch` | `uncache(id)` is now `cache.remove(id)`. | It removes the same line. |
+
+New: `ArrivedAnswersTest`, `IdleRunsTest`, and a case for packs in `StoredFormTest`.
+
+**The second reading.**
+
+Read: all changed tests, `AnswerPacks` with its hooks in `CallPages`, `ArrivedAnswers` and `HeaderBlock`. Not read: `WorkflowCache`, `IdleRuns` and the splits of files.
+
+| Test | Verdict |
+| --- | --- |
+| `ReopenedCallTest` | As strict: the same call is held for the same 18 s. |
+| `FrameWriterTest` | As strict, and wider. Netty's decoder still checks every header. |
+| `OldestFirstTest`, `ClientSessionTest`, `SessionsTarget` | As strict: only how the headers are built has changed. |
+| `planted/purged-outcome-stays-cached.patch` | The same bug, under the method's new name. |
+
+Nothing found that loses data or answers wrongly. A pack is deleted with its last answer, its cached bytes are dropped before its number can be used again, and an answer's own key is deleted once it is in a pack.
+
+On the remark about `DistantTimers`: the only `cancel` of a lane's timer in `node` and `http` is `Link`'s, on its lane. All others are in the single-threaded modules.
+
+### After the first full run
+
+`CommandsIT.anUnknownOutcomeNamesTheRandomIdToRepeatItWith` expected a UUID, and now expects `t~` and a UUID, since the commands make ids that carry their time.
