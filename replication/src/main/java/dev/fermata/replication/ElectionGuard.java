@@ -82,6 +82,12 @@ final class ElectionGuard {
 
   private long defersUntil;
 
+  /**
+   * Until when the successor wins a tie. Voters with different views may name different ones, and
+   * would otherwise give way to each other for ever.
+   */
+  private long successorCountsUntil;
+
   /** The last request for a pre-vote that came while this replica still had a leader. */
   private @Nullable EarlyRequest early;
 
@@ -105,6 +111,7 @@ final class ElectionGuard {
    * and is answered again. Otherwise the last node to notice a death would win every election.
    */
   void giveUpOnLeader() {
+    successorCountsUntil = host.now() + 2 * host.timings.raft().resendMillis;
     if (!successor.isEmpty() && !successor.equals(host.self)) {
       defersUntil = host.now() + host.timings.raft().resendMillis;
     }
@@ -288,10 +295,14 @@ final class ElectionGuard {
         defersUntil = 0;
         engine.retryElection();
       }
-    } else if (rival.equals(successor)
-        || (!host.self.equals(successor) && rival.compareTo(host.self) < 0)) {
+    } else if (winsATie(rival)) {
       campaignRound = Long.MAX_VALUE;
     }
+  }
+
+  private boolean winsATie(String rival) {
+    String first = host.now() < successorCountsUntil ? successor : "";
+    return rival.equals(first) || (!host.self.equals(first) && rival.compareTo(host.self) < 0);
   }
 
   /**

@@ -21,6 +21,7 @@ class FailoverTest {
     ONE_HEARS_IT_FOR_300_MS_MORE(1_200),
     A_FIFTH_OF_ALL_IS_LOST(8_000),
     FOLLOWERS_ARE_100_MS_APART(8_000),
+    AND_EACH_NAMES_THE_OTHER_AS_SUCCESSOR(8_000),
     SYNCS_TAKE_100_MS(4_000),
     THE_FOLLOWERS_LINK_OPENS_AFTER_5_S(6_500);
 
@@ -77,6 +78,12 @@ class FailoverTest {
       runFor(frozenAt - scheduler.millis());
       assertThat(leaders()).containsExactly(leader);
       leader.loop.pause();
+      if (trouble == Trouble.AND_EACH_NAMES_THE_OTHER_AS_SUCCESSOR) {
+        server("B").hashMachine.log.nameSuccessor("C");
+        server("C").hashMachine.log.nameSuccessor("B");
+        runFor(200);
+        Script.names("BC").forEach(name -> server(name).loseLinkTo(leader));
+      }
       runUntil(() -> leaders().size() > 1, GIVE_UP_MILLIS);
       assertThat(failures).isEmpty();
       return scheduler.millis() - frozenAt;
@@ -105,7 +112,8 @@ class FailoverTest {
           switch (trouble) {
             case ONE_HEARS_IT_FOR_300_MS_MORE ->
                 from == leader && to == unlucky && since > -50 ? 300 : 1;
-            case FOLLOWERS_ARE_100_MS_APART -> amongFollowers ? 100 : 1;
+            case FOLLOWERS_ARE_100_MS_APART, AND_EACH_NAMES_THE_OTHER_AS_SUCCESSOR ->
+                amongFollowers ? 100 : 1;
             default -> 1;
           };
       if (!lost) {
