@@ -35,6 +35,10 @@ Another is the second handover, after a longer log has won. Purchases that need 
 
 **A rolling restart** has run only once, on eight cores of a busy machine, at 800 a second with six shards. It took 124 s, refused nothing, repeated no call, and had a p99 of 82 ms. The second in which a node stopped had 332 to 505.
 
+We took those seconds for the handovers, which in fact cost 60 to 120 ms. The long waits began with the node's last log line, and all ended 330 ms later. The JVM waits up to 300 ms for threads in native code before it exits, and the clients' connections stay open and silent meanwhile.
+[A patch](experiments/failover/hang-up-at-a-stop.patch) closes them first. On an idle node they ended 328 and 320 ms after that line without it, and just ahead of the line with it.
+It is to be applied once `RollingRestartIT`, `CommandsIT` and `RebootIT` have passed with it. The first of those did not end within our time limit on the one core that was left.
+
 **What stands in the way of a cold start** is the optimizing compiler. It needs about 30 s of CPU on each node, and can begin on the real paths only when the real load does. Three nodes thus need 90 core-seconds, which is 7.5 s if all 12 cores did nothing else. The waits did end about ten seconds after "ready".
 For that time the lanes run profiling code, and serve less than is offered. So the target needs a warm-up that really compiles those paths, or a JDK that caches machine code.
 
@@ -71,6 +75,9 @@ A handover back to a node that had been restarted stopped its shard for 35 to 38
 Why did one survivor take everything? A follower refuses a pre-vote while it still trusts the leader, and the detector is one for the whole node. So the node that noticed first was refused in every group, and the node that noticed last won them all.
 Now the other voters put off their first request by 75 ms, and a voter that refused a request answers it again when it gives up on the leader itself. Both only delay or repeat a message, so safety does not depend on them.
 A successor with a shorter log loses at once, and the winner then hands over. A stopping node uses the same names.
+
+**That had a bug.** The successor also won every tie between two candidates. A simulated run then had two voters that disagreed on the successor, and each gave way to the other for ever. No answer was wrong, but the group had no leader.
+We had considered that case, and had wrongly assumed that a fresh campaign ends before the rival's next request arrives. The name now breaks ties only for the first 150 ms, and node names do after that. `FailoverTest` has the case, which failed before.
 
 ## Ready and settled
 
