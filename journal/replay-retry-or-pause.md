@@ -124,7 +124,7 @@ This one began with the two wrong answers that were still listed, and then asked
 | A yes to the old question, or to a later one, reached a look that had found nothing (seed 46) | The yes made that look false, and the match at which a retry begins was exempt from all doubt | The same rule. A retry without a review no longer takes such a channel for data. |
 
 Two of those fixes first went too far. A tuple that was taken away and put back counted as new data, which `MigratedAnswersTest` showed. And the peek that follows a failed `tryRead(exactly(…))` counted as a reply, which seed -21959 showed.
-A retry may now find a false match's old result, and may read its channel anew until it says more.
+A retry may now find a false match's old result, and may read its channel anew until it says more. It may also pin what it has peeked at there: without that, about one seed in 700 paused for no reason.
 
 The same seeds found that a migration to equal code could be refused (22085). The old program's trial had stopped with a call still to be taken over, and the new one's a step later. Only the old program is now asked whether it has sent all its calls.
 

@@ -102,6 +102,9 @@ final class Peeks {
       interpreter.conversation().noteReply();
     }
     var tuple = seen.getPeeked();
+    if (recorded == null) {
+      interpreter.conversation().guard().notePeek(peek, tuple);
+    }
     journal.record(branch, peek, seen.build());
     // A replay makes the memo too, since a migration can change its key.
     calls.updateMemo(peek.memo(), tuple);

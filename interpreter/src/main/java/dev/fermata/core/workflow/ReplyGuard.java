@@ -7,6 +7,7 @@ import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.Doubt;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Start;
@@ -289,7 +290,22 @@ public final class ReplyGuard {
         ? claims.needsSomeOf(match.wants().getFirst().pattern())
         : finding.getPicksList().stream()
             .map(it -> Patterns.exactly(match.wants().get(it.getWant()).channel(), it.getTuple()))
-            .allMatch(claims::needsSomeOf);
+            .allMatch(it -> claims.needsSomeOf(it) || hasPeeked(it));
+  }
+
+  private boolean hasPeeked(Pattern tuple) {
+    return state.getDoubt().getPeekedList().contains(Keys.hash(tuple.toByteString()));
+  }
+
+  /** A peek leaves no claim, but the run may go on to pin what it has been allowed to see. */
+  void notePeek(Wait.Peeking peek, ByteString tuple) {
+    if (tuple.isEmpty() || !state.hasDoubt() || !isData(peek.asMatch())) {
+      return;
+    }
+    long hash = Keys.hash(Patterns.exactly(peek.want().channel(), tuple).toByteString());
+    var peeked = union(List.of(hash), state.getDoubt().getPeekedList());
+    var latest = peeked.subList(0, Math.min(peeked.size(), Conversation.REMEMBERED));
+    state.getDoubtBuilder().clearPeeked().addAllPeeked(latest);
   }
 
   private boolean isData(Wait.Matching match) {
@@ -414,7 +430,7 @@ public final class ReplyGuard {
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
       if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
         doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels().clearOlder();
-        doubt.clearFalseMatches().clearEmptyLooks().clearSaidAtFalseMatches();
+        doubt.clearFalseMatches().clearEmptyLooks().clearSaidAtFalseMatches().clearPeeked();
         for (var mailbox : interpreter.calls().mailboxes()) {
           int until = interpreter.mailroom().deliveredTo(mailbox);
           doubt.addOlderBuilder().setMailbox(mailbox).setUntil(until);

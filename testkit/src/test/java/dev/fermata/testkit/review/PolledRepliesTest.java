@@ -163,11 +163,13 @@ class PolledRepliesTest {
 
   @Test
   void aPeekAfterAFailedPinIsNoReplyInARetry() {
+    cluster.put(Polls.FEE, new Amount(1));
     start("pinsItsPrice", "");
     var question = boss.next();
     replace(PRICE, 900, 950);
-    replace(RATE, 1, 2);
+    replace(Polls.FEE, 1, 2);
     question.answer(new Amount(0));
+    boss.answer(it -> it);
 
     assertThat(run.result(Long.class)).isEqualTo(1_900);
   }

@@ -22,6 +22,10 @@ final class Polls {
 
   static final Channel<Amount> PRICE = Channels.named("prices", Amount.class).at("chair");
   static final Channel<Amount> SIGNATURES = Channels.named("prices", Amount.class).at("signed");
+
+  /** On the shard of the price, so that one check finds both changed. */
+  static final Channel<Amount> FEE = Channels.named("fees", Amount.class).at("chair");
+
   static final Channel<Amount> RATE = Channels.named("rates", Amount.class).at("euro");
   static final Channel<Amount> LEASE = Channels.named("leases", Amount.class).at("desk");
   static final Channel<Text> OWNER = Channels.named("owners", Text.class).at("desk");
@@ -210,14 +214,15 @@ final class Polls {
 
   @Workflow
   static long pinsItsPrice(Flow flow, Text unused) {
-    var rate = flow.read(RATE);
+    var rate = flow.read(FEE);
     var price = flow.peek(PRICE).orElseThrow();
     flow.call(MAIL, new Text("please"));
-    if (flow.tryRead(PRICE.exactly(price)).isEmpty()) {
-      price = flow.peek(PRICE).orElseThrow();
-    }
+    boolean isPinned = flow.tryRead(PRICE.exactly(price)).isPresent();
+    var latest = isPinned ? price : flow.peek(PRICE).orElseThrow();
     flow.call(ASK, new Amount(0));
-    return rate.cents() * price.cents();
+    flow.count(LEASE); // A new claim has all of them checked before the next call.
+    flow.call(ASK, latest);
+    return rate.cents() * flow.tryRead(PRICE.exactly(latest)).map(Amount::cents).orElse(0L);
   }
 
   @Workflow
