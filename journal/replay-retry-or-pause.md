@@ -128,6 +128,12 @@ A retry may now find a false match's old result, and may read its channel anew u
 
 The same seeds found that a migration to equal code could be refused (22085). The old program's trial had stopped with a call still to be taken over, and the new one's a step later. Only the old program is now asked whether it has sent all its calls.
 
+A lost seat that could be swapped is retried all the same if a later match is false too, and a late reply then pauses it: 2 in 12,500 dialogues that were biased towards that. [A patch](experiments/rewinds/spare-swaps.patch) begins the retry at the later match. It cures both, and has passed the tests of rewinds except `RandomConversationsTest`, for which no time was left.
+Another needless pause showed in 1 of 700 such seeds. A seat that a retry had taken again, and that a rival then took, was not swapped. The likely cause is that a take which prefers its earlier tuple reads no page, and so records no position.
+
+**One wrong answer is open: seed 24032 on commit f63732a7b,** the only one in about 8,000 seeds. A first run had found a signal before it said anything, so a retry listed that channel as data. In the next run a wait on it timed out, and a later wait's signal came.
+The run was still behind, so a second retry kept the old list, and its first wait took that signal for data. The likely cure is for a review to name the channels on which a wait has missed, and for `ReplyGuard.addData` to drop those from the old list. That diagnosis is from the trace alone.
+
 ### A message that came too late
 
 A run has ended with timeouts alone, a tuple has changed, and a late message lies unread. Its timers must run again. The options were:
