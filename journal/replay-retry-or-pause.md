@@ -131,8 +131,27 @@ The same seeds found that a migration to equal code could be refused (22085). Th
 A lost seat that could be swapped is retried all the same if a later match is false too, and a late reply then pauses it: 2 in 12,500 dialogues that were biased towards that. [A patch](experiments/rewinds/spare-swaps.patch) begins the retry at the later match. It cures both, and has passed the tests of rewinds except `RandomConversationsTest`, for which no time was left.
 Another needless pause showed in 1 of 700 such seeds. A seat that a retry had taken again, and that a rival then took, was not swapped. The likely cause is that a take which prefers its earlier tuple reads no page, and so records no position.
 
-**One wrong answer is open: seed 24032 on commit f63732a7b,** the only one in about 8,000 seeds. A first run had found a signal before it said anything, so a retry listed that channel as data. In the next run a wait on it timed out, and a later wait's signal came.
-The run was still behind, so a second retry kept the old list, and its first wait took that signal for data. The likely cure is for a review to name the channels on which a wait has missed, and for `ReplyGuard.addData` to drop those from the old list. That diagnosis is from the trace alone.
+### A channel that holds data and replies
+
+Seed 24032 on commit f63732a7b was the only wrong answer in about 8,000 seeds. A first wait found a signal before the workflow had said anything, so a review listed that channel as data.
+A second wait timed out and said so, and a signal came for the third. A new cue left out the first wait, so the retry began with the second, which took the signal for data.
+
+The first guess was that the second retry had kept a stale list of data channels. It was wrong: that review listed the channel afresh, and `SharedInboxTest` needs only one retry.
+The cause is that a retry could read *anything* on a data channel before it spoke. So the class is wider than timeouts. A workflow that takes a request, asks, and waits on the same inbox took the reply for its next request.
+
+| Option | Verdict |
+| --- | --- |
+| Drop each channel on which a wait has missed from the list of data | It goes by name, so a new price would pause a workflow that waits for a yes under that name. |
+| Count only the waits that have timed out | It cures the seed, and leaves the waits that are open, are cancelled or poll. |
+| **Keep the patterns that earlier runs have missed** | Built. A tuple that fits one is never data, and is judged by its date like any reply. |
+
+`Misses` collects the patterns in a review, and `AwaitedTuples` keeps them in the doubt while a run is behind. Each append stores them, so beyond 1 KiB for a channel's name, the name stands for them.
+A timeout from before the run spoke counts too, since an earlier review may have listed its channel. At first it always did, and that paused three cases of `TimedOutWaitsTest`, which collect tuples in silence. Now it counts only if its pattern found nothing in that silence.
+Two more kinds of miss are left out. A look that the run had also made before it spoke has its own rule, above. A wait for the next version of a tuple that the run has read only follows that data.
+A cut without a review collects nothing, so after one, a timed wait of a run that is behind finds no data. That last rule has no test of its own. A match without a timeout still passes there until the run speaks, since it may be the read of a price.
+
+The price is a pause for a worker that takes a job, calls, and waits for a second job on an undeclared channel, if it loses the first job and a new one comes. `asStock()` is the cure, as for the second job itself.
+One twin remains that no rule can tell apart. If a run is retried while its question is still out, nothing shows yet what it would have waited for. It is then the same as a worker that has lost its job and takes the next.
 
 ### A message that came too late
 

@@ -218,7 +218,8 @@ public final class Conversation {
     var cameAt = isUndated ? null : putAt;
     guard.admitTuples(branch, match, finding, cameAt);
     long replyTo = 0;
-    for (var saying : guard.readsAgain(match) ? List.<Saying>of() : state.getSayingsList()) {
+    for (var saying :
+        guard.readsAgain(match, finding) ? List.<Saying>of() : state.getSayingsList()) {
       if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
         replyTo = saying.getEvents();
       }

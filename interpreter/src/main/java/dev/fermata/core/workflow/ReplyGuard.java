@@ -233,15 +233,19 @@ public final class ReplyGuard {
       return;
     }
     var doubt = state.getDoubt();
-    boolean wasFalse = !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
     boolean wasEmpty = doubt.getEmptyLooksList().contains(match.digest());
+    boolean wasAwaited = !wasEmpty && mayHaveBeenAwaited(match, finding);
+    boolean wasFalse =
+        !wasAwaited && !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
     boolean followsAFalseMatch =
         !wasEmpty && doubt.getSaidAtFalseMatchesList().contains(interpreter.outputs().hash());
     boolean isData =
-        wasFalse || (isData(match) && (followsAFalseMatch || hasFoundBefore(match, finding)));
+        wasFalse
+            || (isData(match)
+                && ((followsAFalseMatch && !wasAwaited) || hasFoundBefore(match, finding)));
     boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
     boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
-    if (readsAgain(match)
+    if (readsAgain(match, finding)
         || (wasFalse && interpreter.outputs().hash() == 0)
         || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
         || (isData && isOlder && !wasEmpty && match.onlyRead() != null)
@@ -277,10 +281,18 @@ public final class ReplyGuard {
   }
 
   /** Whether a retry reads this before it has said anything, as the run before it did. */
-  boolean readsAgain(Wait.Matching match) {
+  boolean readsAgain(Wait.Matching match, Finding finding) {
     return isData(match)
         && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut()
-        && !state.getDoubt().getEmptyLooksList().contains(match.digest());
+        && !state.getDoubt().getEmptyLooksList().contains(match.digest())
+        && !mayHaveBeenAwaited(match, finding);
+  }
+
+  /** After a cut without a review, nothing says which waits have timed out. */
+  private boolean mayHaveBeenAwaited(Wait.Matching match, Finding finding) {
+    var doubt = state.getDoubt();
+    return AwaitedTuples.mayInclude(doubt, match, finding)
+        || (match.timer() != null && isBehind() && !doubt.getKnowsDataChannels());
   }
 
   /** A channel may hold both data and replies, so only what the retry has read as data is that. */
@@ -461,6 +473,10 @@ public final class ReplyGuard {
     if (terms.hasPosition()) {
       doubt.clearFalseReads().addAllFalseReads(terms.getFalseReadsList());
     }
+    if (!wasBehind) {
+      doubt.clearAwaited().clearAwaitedChannels();
+    }
+    AwaitedTuples.add(doubt, terms.getAwaitedList());
     doubt.clearEmptyLooks().addAllEmptyLooks(empty);
     doubt.clearFalseMatches().addAllFalseMatches(union(kept, added));
   }

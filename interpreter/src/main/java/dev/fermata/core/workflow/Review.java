@@ -258,7 +258,7 @@ public final class Review {
       }
     }
     terms.setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
-    terms.addAllMessages(timeline.messagesAfter(match));
+    terms.addAllMessages(timeline.messagesAfter(match)).addAllAwaited(timeline.awaitedSince(match));
     if (foreseen != null && terms.getMessagesCount() > 0) {
       terms.addAllForeseenReads(foreseen.readsFrom(match));
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.journal.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class Timeline {
   private final NavigableMap<Long, Delivery> deliveries = new TreeMap<>();
   private final NavigableMap<Long, ByteString> repliesToMessages = new TreeMap<>();
   private final NavigableMap<Long, Read> reads = new TreeMap<>();
+  private final Misses misses = new Misses();
 
   /** The highest `reply_to` among the plain reads of each channel. */
   private final Map<ChannelId, Long> repliesByReading = new HashMap<>();
@@ -51,7 +54,9 @@ final class Timeline {
     if (interpreter.outputs().hash() != said) {
       said = interpreter.outputs().hash();
       lastSaying = event;
+      misses.noteSaying(event);
     }
+    misses.noteWaits(event, interpreter);
     if (interpreter.conversation().anyListens()
         || (branch.waitingFor instanceof Wait.Matching match
             && (match.hasMailbox() || Conversation.listens(match)))) {
@@ -68,7 +73,7 @@ final class Timeline {
         lastTimer = event;
         lastTimeout = anyAwaitsAReply() ? event : lastTimeout;
       }
-      case PEEK -> notePeek(branch, next);
+      case PEEK -> notePeek(event, branch, next);
       case NOW -> lastClockReading = event;
       default -> {}
     }
@@ -167,6 +172,16 @@ final class Timeline {
         .toList();
   }
 
+  /** What the run has waited or looked for in vain since this match. Its replay must be over. */
+  Set<Pattern> awaitedSince(long match) {
+    long end = Long.MAX_VALUE - 1;
+    if (interpreter.outputs().hash() != said) {
+      misses.noteSaying(end);
+    }
+    misses.noteWaits(end, interpreter);
+    return misses.since(match);
+  }
+
   private void noteAnswer(long event, Intent call) {
     var answer = Objects.requireNonNull(interpreter.calls().answerTo(call.getCall()));
     if (Conversation.isPosted(call, answer)) {
@@ -185,6 +200,7 @@ final class Timeline {
     boolean isEmpty = finding.getPicksCount() == 0 && finding.getCount() == 0;
     boolean hasMissed = Inputs.listens(match) && (match.hasExpired() || isEmpty);
     reads.put(event, new Read(hasMissed ? "" : match.subject(), match.digest(), isEmpty, said));
+    misses.noteResult(event, branch, match, isEmpty);
     var read = match.onlyRead();
     if (finding.hasReplyTo() && read != null) {
       repliesByReading.merge(read, finding.getReplyTo(), Math::max);
@@ -195,9 +211,10 @@ final class Timeline {
     }
   }
 
-  private void notePeek(Branch branch, Event next) {
+  private void notePeek(long event, Branch branch, Event next) {
     if (branch.waitingFor instanceof Wait.Peeking peek) {
       noteLook(peek.asMatch());
+      misses.noteResult(event, branch, peek.asMatch(), next.getPeeked().isEmpty());
       repliesByReading.merge(peek.want().channel(), next.getReplyTo(), Math::max);
     }
   }
