@@ -53,3 +53,32 @@ The log's thread waits about 0.15 ms a sync for the spare core. Letting it use t
 One run had two silent deaths with pinned lanes: `bench death-at-peak --scale 0.2 --rate 1500`, on three nodes of one lane that shared six cores, with ZGC and the warm-up forced on. Every promise held over 82,589 commits, but it **missed the scenario's targets widely**:
 the affected purchases had a p99 of 17.8 s, and 17,979 starts were refused. The first death cost under 0.3 s of leadership. The second came four seconds after the first node had rejoined, still warming up, and three shards were without a leader for 5 s.
 Three lanes were near their limit before any death, so two could not carry the load. There was no run without pinning beside it, so its share in this is not known.
+
+## With and without, on 12 cores
+
+**On 12 quiet cores, pinning showed no gain in calm trade, and the runs with a death were better with it.** It stays because of those and of the runs above, but it has yet to earn its code on this layout. The next comparison needs longer windows, and a record of how long the lanes stayed pinned.
+
+a4733c413 ran alternately with a copy that never pins, three times each. Three nodes shared 12 cores of an idle 32-core machine.
+
+`./fermata bench --shards 9 --rate 4000 --then 5000 --warm-up 35 --duration 8 --reads 0.1 --loops 6 --server-cores 0-11 --driver-cores 12-31`. Every promise held.
+
+| | Never pinned | By the rule |
+| --- | --- | --- |
+| p99 at 4,000 a second, ms | 51; 21; 27 | 37; 64; 41 |
+| CPU a purchase there, ms | 2.56; 2.12; 2.17 | 2.24; 2.33; 2.25 |
+| p99 at 5,000 a second, ms | 122; 65; 73 | 62; 65; **3,647**, with 615 refused |
+| CPU a purchase there, ms | 2.10; 1.94; 2.00 | 2.08; 2.09; 2.24 |
+| The cores' wait for their host, s | 0.6; 0.4; 0.3 | 0.5; 1.6; **67** |
+
+`./fermata bench silent-death --variant given --rate 2700 --warm-up 18 --duration 3 --loops 4`, on the same cores. All six runs ended with exit code 0, and their cores waited 0.5 to 1.7 s for the host.
+
+| p99 in ms | Target | Never pinned | By the rule |
+| --- | --- | --- | --- |
+| Calm, just before the death | | **4,481**; 30; 20 | 27; 22; 24 |
+| Needs a lost shard | 500 | 3,383; 425; 493 | 484; 356; 457 |
+| Needs none | 100 | 3,402; 262; 203 | 222; 132; 232 |
+| Later, while the node is away | 100 | 1,668; 1,128; 98 | 82; 53; 112 |
+| Was talking to the dead node | 500 | 5,214; 1,645; 867 | 889; 805; 884 |
+| Starts refused | 0 | 1,310; 0; 0 | 0; 0; 0 |
+
+The first run without pinning was overloaded before the death, so it says little about the death. It was also that machine's first run, which touches fresh memory.
