@@ -267,3 +267,13 @@ Two bugs came and went with [chained commits](chained-commits.md), and were in n
 The oldest contender left the line to rewind, which never ended where a home had memory for one attempt. The story `turns-of-a-team.txt` has that.
 
 803 and 1492 are now stated limits, since no runtime can prevent them.
+
+## Open seeds
+
+Of 5,000 new seeds on c5d288c0d, three failed. Each also fails on a4733c413. None has a test or a known cause yet.
+
+| Seed | What its trace shows |
+| --- | --- |
+| -730000367 | **A wrong answer.** A dialogue read a fare, and its yes was put before the fare changed at 9,935 ms. It took that yes at 10,303 ms, in a single look after a sleep. After a failover of its home, its commit found the fare false. It was retried from its start and not paused, took the same yes again, and bought at the new fare. |
+| 730000169 | A needless pause, after a balance and a fare had turned false together. |
+| 730003551 | A stall, with no token store. n2 was evicted and its log rotted while n3 was drained, and n1 was waiting for a copy. The group then asks for an operator. We did not find out why n1 lacked its proof, or why the simulated operator did nothing. |

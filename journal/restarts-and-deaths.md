@@ -118,3 +118,8 @@ Now the successors themselves must have it. That has a unit test, and has not ru
 
 - **Diffs for an absent member.** A returning node still applies what it missed on its lanes. It has no work then, and applying warms the code that it will need as a leader.
 - **Replaying in slices after a kill.** The replay still keeps a lane silent, for 1 to 4 s in these runs. A clean stop now flushes, which leaves it almost nothing to replay.
+
+## A rolling restart on 12 cores
+
+`./fermata bench rolling-restart --variant given --rate 2700 --warm-up 25 --duration 3 --loops 4 --server-cores 0-11 --driver-cores 12-31` ran three times on a4733c413, on an idle machine. **It met its target each time:** nothing was refused, and the p99 was 90, 80 and 85 ms, against 150. Every promise held.
+A copy that never [pins its lanes](pinned-lanes.md) ran in between, with 94, 80 and 87 ms. The cores waited 1.1 to 4.8 s for their host. The rate is 60% of 4,500 a second, and this build's own limit is about 4,000 to 4,500.
