@@ -1493,3 +1493,15 @@ On the remark about `DistantTimers`: the only `cancel` of a lane's timer in `nod
 ### After the first full run
 
 `CommandsIT.anUnknownOutcomeNamesTheRandomIdToRepeatItWith` expected a UUID, and now expects `t~` and a UUID, since the commands make ids that carry their time.
+
+### Files that the lists above leave out
+
+One who wrote none of these changes has read them.
+
+| Files | Verdict |
+| --- | --- |
+| `IdleTraffic`, `Recovery`, `DepotGrant`, `TenantLoad`, `TicketThief`, `TriggerDuties`, `FoundBugsTest`, `LongFreezeTest` | Only imports changed, since classes have moved. |
+| `AppliedLog`, `SimulatedCluster`, `WatchedLogs`, `WatchedMachine` | They pass a node's format on to the new check of releases. No check is gone. |
+| `Dialogues`, `DialogueScripts` | They gain the steps that look. A script with a look that claims silence does not count as steady, so it may pause. Scripts without looks are judged as before. |
+
+The benchmark's driver now obeys `Retry-After`, and `flash-sale` names its flows. The stubs can bound the released answers in flight. **So the figures of floods, the flash sale and the mass approval do not have the same traffic as earlier ones,** and we did not measure how much of each difference comes from that. A calm purchase that is not refused sends what it did.
