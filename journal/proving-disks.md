@@ -63,8 +63,20 @@ A group that is unknown is treated as one without a store. `OldDisksTest.andIfNo
 - Listing would not have told a used store from a new one: the store of a cluster that has never stopped or moved is empty too, and another cluster's objects may share it. So the operator says it, with `--used-before`, and the default is the safe one.
 - The first record of a move is not enough as an introduction. While nodes get the store one by one, a leader without it can still move the group. So the introduction is an object of its own, and a leader
   writes it only when its view shows a store on all nodes, and after it has confirmed that it still leads.
-- `up` counts its folder as complete if the cluster is new, or has as many nodes as replicas.
-- What remains: a mark that `804cb734` wrote late looks like a founder's. Its leaders have repeated their last moves ever since, so that matters only if the cluster has not run with the store before it is upgraded.
+- At first `up` counted its folder as complete if the cluster had as many nodes as replicas, and `--used-before` let an operator say the same.
+
+**The mark now says nothing about moves.** We had listed one remaining case, a late mark by `804cb734`. That was a wrong guess, since that release wrote no marks. But three others had the same end:
+
+| Who called the store complete | Why that was false |
+| --- | --- |
+| An operator, with `--used-before` | Nobody can check it, and it is wrong for a store that `804cb734` got after its last move. |
+| `up`, at an upgrade | Nodes that were started by hand are not in `cluster.json`. |
+| The founder of *another* cluster | `mark-token-store` keeps a mark that it finds, so a bucket that two clusters share passed for complete. No upgrade is needed for that. |
+
+So the absence of a move counts only on evidence under the cluster's own id: the founder writes an object there before the cluster exists, or a leader introduces its group. The option and the second kind of mark are deleted.
+Doing without the founder's object would be simpler still, but a power cut just after a founding or a split would then need an operator.
+The price is that a cluster of an earlier release waits once for an operator, if it is upgraded across a reboot with no tokens in a store. We weighed keeping the exception of `up`, since laptops are rebooted often and seldom have
+nodes started by hand. But nothing in its folder can show that, so it was a guess that can serve old data.
 
 ## One replica
 
@@ -108,3 +120,9 @@ At first only a blank node said whether it had a store. With three rival foundin
 
 In seeds without a token store, the simulation's operator trusts disks once any two machines have ever lost their proof, however far apart. A second reader found that too lenient.
 [strict-operator.patch](experiments/replication/strict-operator.patch) tightens it. It has passed 200 seeds, and is to be applied once it has passed several thousand.
+
+## Seed 730003551
+
+Two of three had lost their proof, with no token store: n1 by an eviction, and n2 by an eviction after its log had rotted. So the group rightly waited for an operator, who may trust only n1.
+But n1 had been told to copy the state before its leader died, and its status said "waiting for its turn to copy the state" for good. The operator trusts a node that asks for it, and n1 never did.
+A voter without a leader now always says what the election needs, after whatever its state lacks (`NoStoreTest.soDoesOneThatNeedsACopyOfTheState`). The simulation's operator is unchanged.

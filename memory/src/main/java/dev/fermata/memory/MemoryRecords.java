@@ -1,6 +1,8 @@
 package dev.fermata.memory;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fermata.core.port.NodeRecords;
+import dev.fermata.core.schema.NodeRecord;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,15 @@ public final class MemoryRecords implements NodeRecords {
   @Override
   public void write(String name, byte[] value) {
     records.put(name, value);
+  }
+
+  /** The id of the cluster that the node has joined, or "". */
+  public String cluster() {
+    try {
+      return NodeRecord.parseFrom(records.getOrDefault("node", new byte[0])).getView().getCluster();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** A copy of the records as they are now. */

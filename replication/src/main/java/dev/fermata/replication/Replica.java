@@ -408,7 +408,22 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return !stopped && (needsCopy ? copies.lacksRoom() : filling.lacksRoom());
   }
 
+  /** An election comes before any copy, so what it needs must never be hidden by one. */
   private String waitingFor() {
+    String forState = whyWithoutState();
+    if (stopped || (!forState.isEmpty() && (leader() != null || !guard.engine.isVoter()))) {
+      return forState;
+    }
+    String reason = WaitReason.reason(guard, trust.damage());
+    if (!forState.isEmpty()) {
+      return forState + "; " + reason;
+    }
+    return reason.isEmpty() && state.lacksMissedEntries()
+        ? "applying the entries that it missed"
+        : reason;
+  }
+
+  private String whyWithoutState() {
     boolean unreadable = state.store().isUnreadable();
     if (copies.isAwaited()
         && (unreadable || !repair.isNeeded() || (repair.hasReopened() && batcher == null))) {
@@ -432,13 +447,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
           ? "its state cannot be read, and no other replica has sent one; if there is none, restore a backup"
           : "applying its log to a repaired state";
     }
-    if (stopped) {
-      return "installing a copy of the state";
-    }
-    String reason = WaitReason.reason(guard, trust.damage());
-    return reason.isEmpty() && state.lacksMissedEntries()
-        ? "applying the entries that it missed"
-        : reason;
+    return stopped ? "installing a copy of the state" : "";
   }
 
   LogHead remains() {

@@ -2,6 +2,7 @@ package dev.fermata.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.memory.MemoryDisk.Image;
 import dev.fermata.replication.schema.Envelope;
@@ -67,6 +68,26 @@ class NoStoreTest {
     all(rebooted).forEach(server -> server.hashMachine.log.trustDisk());
     assertThat(s.writeOn("ABC")).isTrue();
     s.expectWhole("ABC");
+  }
+
+  @Test
+  void soDoesOneThatNeedsACopyOfTheState() {
+    s = Script.withoutStore(3, Settings.TINY);
+    s.c.stop(MemoryDisk::cutPower);
+    s.keepWriting(10);
+    s.runFor(10_000);
+    s.links = (_, _, sent) -> !sent.hasChunk();
+    s.c.start(false);
+    s.runFor(1000);
+    assertThat(s.c.report().waitingFor()).contains("the state").doesNotContain("operator");
+
+    s.a.restart(MemoryDisk::cutPower);
+    s.runFor(60_000);
+    assertThat(s.c.report().waitingFor()).contains("Run 'fermata unsafe-trust-disk'");
+
+    s.connectAll();
+    s.c.hashMachine.log.trustDisk();
+    assertThat(s.writeOn("ABC")).isTrue();
   }
 
   /** The group has dropped the dead C, and has not yet admitted D in its place. */

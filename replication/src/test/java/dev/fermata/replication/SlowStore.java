@@ -1,5 +1,7 @@
 package dev.fermata.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.port.ObjectStores;
@@ -14,6 +16,7 @@ import java.util.function.Function;
 /** A world's object store. Each write arrives a second time, up to a minute later. */
 final class SlowStore implements ObjectStore {
   private static final String MARK = "fermata-token-store";
+  private static final String FOUNDING = "tokens/cluster/founding";
 
   boolean reachable = true;
   boolean losesAnswers;
@@ -45,6 +48,7 @@ final class SlowStore implements ObjectStore {
   SlowStore(World world) {
     this.world = world;
     objects.put(MARK, new byte[0]);
+    objects.put(FOUNDING, "introduced\n".getBytes(UTF_8));
   }
 
   private SlowStore mountPoint() {
@@ -87,7 +91,8 @@ final class SlowStore implements ObjectStore {
 
   @Override
   public byte[] get(String name) {
-    hasToldOfAMove = tellsOfMoves && (name.equals(MARK) || name.endsWith("last-move"));
+    hasToldOfAMove =
+        tellsOfMoves && (name.equals(MARK) || name.equals(FOUNDING) || name.endsWith("last-move"));
     requireReach(name);
     if (hidesAbsence && !objects.containsKey(name)) {
       throw new Unavailable("access denied", null);

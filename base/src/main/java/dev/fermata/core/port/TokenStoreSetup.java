@@ -7,8 +7,11 @@ import java.util.function.Consumer;
  * id in the store's mark or with what is wrong, in words for an operator.
  */
 public interface TokenStoreSetup {
-  /** Marks the place as a token store under this id, unless it has a mark already. */
-  void mark(String id, Consumer<String> then, Consumer<String> failed);
+  /**
+   * Marks the place as a token store under this id, unless it has a mark already. Also records that
+   * the store will see every move of a cluster that is about to be founded.
+   */
+  void mark(String id, String newCluster, Consumer<String> then, Consumer<String> failed);
 
   /** Checks that the store is marked, and that this node can do all that it needs to there. */
   void check(Consumer<String> then, Consumer<String> failed);

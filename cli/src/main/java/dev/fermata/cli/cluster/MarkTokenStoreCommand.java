@@ -3,7 +3,6 @@ package dev.fermata.cli.cluster;
 import dev.fermata.node.local.TokenStores;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,7 +11,7 @@ import picocli.CommandLine.Parameters;
       "Makes a bucket or a folder the token store of an existing cluster. 'init' does so for a new one.",
       "Nodes take a place for their store only if it has this mark, so that one which is not"
           + " mounted does not pass for an empty store. Run it once, by hand, where the URL works.",
-      "A new store does not know which nodes have left. So it vouches for a shard's disks only"
+      "The store may not know which nodes have left. So it vouches for a shard's disks only"
           + " once all nodes run with it, and that shard has had a leader since."
     },
     footer = {"%nExample:", "  fermata mark-token-store 's3://tidewell/tokens?region=eu-west-1'"})
@@ -23,16 +22,9 @@ public final class MarkTokenStoreCommand implements Runnable {
       description = "The s3: or file: URL that the nodes get as --token-store.")
   private String url = "";
 
-  @Option(
-      names = "--used-before",
-      description =
-          "The cluster has had this store ever since its founding, under a release that made no marks."
-              + " Never give this for a new place: old disks could then pass for current ones.")
-  private boolean usedBefore;
-
   @Override
   public void run() {
-    TokenStores.mark(url, usedBefore);
+    TokenStores.mark(url);
     System.out.println("It is marked as a token store. Start every node with it as --token-store.");
   }
 }

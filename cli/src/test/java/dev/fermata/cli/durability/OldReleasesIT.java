@@ -14,8 +14,10 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Filter;
 import dev.fermata.client.Query;
+import dev.fermata.client.RefusedException;
 import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
+import dev.fermata.client.UnknownOutcomeException;
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.workflow.Conflicts;
@@ -35,6 +37,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -132,7 +135,14 @@ class OldReleasesIT {
   }
 
   private void openInPlace(String release) throws IOException {
-    cluster = LocalCluster.up(Plan.of(dir));
+    var starting = CompletableFuture.supplyAsync(() -> LocalCluster.up(Plan.of(dir)));
+    Await.require(
+        "leaders",
+        () -> {
+          vouchWhereAsked();
+          return starting.isDone();
+        });
+    cluster = starting.join();
     client = Client.of(cluster.urls());
     for (var node : cluster.members()) {
       var view = NodeRecord.parseFrom(Storage.peek(Path.of(node.data()), "node")).getView();
@@ -144,6 +154,22 @@ class OldReleasesIT {
 
     expectEverything(release);
     assertThat(result("dozing")).isEqualTo("awake");
+  }
+
+  /**
+   * Unpacked folders have no marks, like those of rebooted machines, and their token store is new.
+   * So they need the operator's word, as the manual says.
+   */
+  private void vouchWhereAsked() {
+    for (var node : LocalCluster.open(dir).members()) {
+      try (var operator = Client.of(List.of(node.http()))) {
+        if (operator.cluster().toString().contains("an operator must decide")) {
+          operator.admin().vouch(node.id());
+        }
+      } catch (RefusedException | UnknownOutcomeException _) {
+        // The node is still starting.
+      }
+    }
   }
 
   private void expectEverything(String release) throws IOException {

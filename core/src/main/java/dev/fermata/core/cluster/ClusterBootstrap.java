@@ -53,6 +53,7 @@ final class ClusterBootstrap {
   private final Map<String, Gossip> answers = new HashMap<>();
   private @Nullable SharedStoreCheck storeCheck;
   private View initialView = View.getDefaultInstance();
+  private String newId = "";
   private String firstNode = "";
   private View clusterView;
   private int roundsSpread;
@@ -139,8 +140,7 @@ final class ClusterBootstrap {
           Why.INVALID,
           "one replica is for a cluster of one node. Use three replicas on three or more nodes");
     } else if (isTokenStoreReady(initialNodes)) {
-      long cluster = jobs.loop.random().nextLong();
-      initialView = InitialView.of(HexFormat.of().toHexDigits(cluster), nodes, shards, replicas);
+      initialView = InitialView.of(newId(), nodes, shards, replicas);
       if (splitsByItself) {
         var policy = AutoSplitter.forFounders(AutoSplitter.DEFAULT, nodes);
         initialView = initialView.toBuilder().setAutoSplit(policy).build();
@@ -156,7 +156,7 @@ final class ClusterBootstrap {
                 .setInitialShards(Math.min(origin.getInitialShards(), shards))
                 .build();
       } else {
-        var offset = RestoredPositions.firstOffset(cluster);
+        var offset = RestoredPositions.firstOffset(HexFormat.fromHexDigitsToLong(newId()));
         initialView =
             initialView.toBuilder()
                 .setTermOffset(offset.getTerm())
@@ -166,6 +166,14 @@ final class ClusterBootstrap {
       firstNode = initialNodes.getFirst().getAskedAs();
       send(firstNode, initialView);
     }
+  }
+
+  /** The id that this bootstrap would give the cluster. */
+  private String newId() {
+    if (newId.isEmpty()) {
+      newId = HexFormat.of().toHexDigits(jobs.loop.random().nextLong());
+    }
+    return newId;
   }
 
   /** Takes the next step with the nodes' token store, or refuses their set-up. */
@@ -194,7 +202,7 @@ final class ClusterBootstrap {
     }
     for (var address : check.awaited()) {
       var question = question(address, View.getDefaultInstance()).toBuilder();
-      question.getGossipBuilder().setTokenStore(check.request());
+      question.getGossipBuilder().setTokenStore(check.request(newId()));
       send(address, question.build());
     }
     return check.awaited().isEmpty();

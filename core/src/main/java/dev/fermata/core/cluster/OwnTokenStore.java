@@ -48,7 +48,8 @@ final class OwnTokenStore {
     Consumer<String> found = id -> reply.accept(request.toBuilder().setId(id));
     Consumer<String> failed = why -> reply.accept(request.toBuilder().setTrouble(why));
     if (request.getMarks()) {
-      store.mark(HexFormat.of().toHexDigits(random.nextLong()), found, failed);
+      String id = HexFormat.of().toHexDigits(random.nextLong());
+      store.mark(id, request.getCluster(), found, failed);
     } else {
       store.check(found, failed);
     }

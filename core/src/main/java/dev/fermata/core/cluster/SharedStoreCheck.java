@@ -35,8 +35,8 @@ final class SharedStoreCheck {
     return answers.isEmpty() ? silent.limit(1).toList() : silent.toList();
   }
 
-  TokenStoreStep request() {
-    return TokenStoreStep.newBuilder().setMarks(answers.isEmpty()).build();
+  TokenStoreStep request(String cluster) {
+    return TokenStoreStep.newBuilder().setMarks(answers.isEmpty()).setCluster(cluster).build();
   }
 
   /** Why the answers so far rule the bootstrap out, if they do. */

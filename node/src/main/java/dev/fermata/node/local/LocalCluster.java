@@ -113,7 +113,7 @@ public final class LocalCluster implements AutoCloseable {
     if (plan.tls()) {
       plan.hosts().forEach(host -> Layout.authorityIn(dir).certify(host, Authority.NODE_LIFETIME));
     }
-    var provided = TokenStores.provide(clusterFile, dir, true);
+    var provided = TokenStores.provide(clusterFile, dir);
     provided.write(dir);
     return new LocalCluster(dir, provided);
   }
@@ -127,7 +127,7 @@ public final class LocalCluster implements AutoCloseable {
           "An earlier release of Fermata runs in %s. To upgrade it, first stop all its nodes: ./fermata down --dir %s"
               .formatted(dir, dir));
     }
-    clusterFile = TokenStores.provide(Layout.convert(clusterFile, plan), dir, false);
+    clusterFile = TokenStores.provide(Layout.convert(clusterFile, plan), dir);
     clusterFile.write(dir);
   }
 

@@ -16,20 +16,10 @@ public final class TokenStores {
 
   private TokenStores() {}
 
-  /**
-   * Marks the place at this URL as a token store, unless it is marked already.
-   *
-   * @param missedNoMove whether it has a record of every move that its cluster has made
-   */
-  public static void mark(String url, boolean missedNoMove) {
+  /** Marks the place at this URL as a token store, unless it is marked already. */
+  public static void mark(String url) {
     try {
-      var store = StoreClients.open(url);
-      var id = UUID.randomUUID().toString();
-      if (missedNoMove) {
-        TokenStoreMark.write(store, id);
-      } else {
-        TokenStoreMark.writeAdded(store, id);
-      }
+      TokenStoreMark.write(StoreClients.open(url), UUID.randomUUID().toString());
     } catch (ObjectStore.Unavailable e) {
       throw new IllegalStateException("Cannot mark the token store: " + e.getMessage(), e);
     }
@@ -37,10 +27,9 @@ public final class TokenStores {
 
   /**
    * Gives a local cluster a marked store in its folder, beside the nodes' data. A single node needs
-   * none, and nodes that name their own keep that. Nothing has moved in a cluster that is new, or
-   * in which every node has every replica.
+   * none, and nodes that name their own keep that.
    */
-  static ClusterFile provide(ClusterFile cluster, Path dir, boolean isNew) {
+  static ClusterFile provide(ClusterFile cluster, Path dir) {
     var nodes = cluster.nodes();
     if (cluster.replicas() == 1 || namesOne(nodes.getFirst().command())) {
       return cluster;
@@ -52,7 +41,7 @@ public final class TokenStores {
       throw new UncheckedIOException("Cannot make the folder " + folder + ": " + e, e);
     }
     var url = folder.toUri().toString();
-    mark(url, isNew || nodes.size() == cluster.replicas());
+    mark(url);
     var members = nodes.stream().map(node -> node.withOption(OPTION, url)).toList();
     return new ClusterFile(
         cluster.format(), cluster.id(), cluster.shards(), cluster.replicas(), members);

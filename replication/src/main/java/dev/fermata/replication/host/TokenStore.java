@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: an object never has the same content twice, and changes only by compare-and-set. So
  * a write that arrives late cannot bring back a token that has been spent. And what is absent from
- * a place counts for nothing unless the place has the {@link TokenStoreMark}. A store that was
- * added to an existing cluster says nothing of a group's moves until a leader has introduced the
- * group.
+ * a place counts for nothing unless the place has the {@link TokenStoreMark}. The absence of a move
+ * counts only if the store took part in this very cluster's founding, or a leader has introduced
+ * the group to it. Nobody's word replaces that.
  */
 public final class TokenStore implements TokenStoreSetup {
   public enum Verdict {
@@ -88,8 +88,16 @@ public final class TokenStore implements TokenStoreSetup {
   }
 
   @Override
-  public void mark(String id, Consumer<String> then, Consumer<String> failed) {
-    stores.use(url, store -> TokenStoreMark.write(store, id), then, failed);
+  public void mark(String id, String newCluster, Consumer<String> then, Consumer<String> failed) {
+    stores.use(
+        url,
+        store -> {
+          String marked = TokenStoreMark.write(store, id);
+          store.create(foundingOf(newCluster), INTRODUCED);
+          return marked;
+        },
+        then,
+        failed);
   }
 
   @Override
@@ -224,11 +232,12 @@ public final class TokenStore implements TokenStoreSetup {
    */
   public void readLastMove(int group, Consumer<Optional<Candidacy>> then, Consumer<String> failed) {
     String name = lastMoveOf(group);
+    String founding = foundingOf(cluster.get());
     String introduction = introductionOf(group);
     stores.use(
         url,
         store ->
-            knowsTheGroup(store, introduction)
+            isIntroduced(store, founding) || isIntroduced(store, introduction)
                 ? Optional.of(parseMove(read(store, name, Checksummed.seal(NO_MOVE))))
                 : Optional.empty(),
         then,
@@ -241,11 +250,12 @@ public final class TokenStore implements TokenStoreSetup {
    */
   public void introduce(int group, Candidacy end, Runnable then, Consumer<String> failed) {
     String name = lastMoveOf(group);
+    String founding = foundingOf(cluster.get());
     String introduction = introductionOf(group);
     stores.use(
         url,
         store -> {
-          if (knowsTheGroup(store, introduction)) {
+          if (isIntroduced(store, founding) || isIntroduced(store, introduction)) {
             return true;
           }
           raise(store, name, end);
@@ -256,9 +266,8 @@ public final class TokenStore implements TokenStoreSetup {
         failed);
   }
 
-  private static boolean knowsTheGroup(ObjectStore store, String introduction) {
-    return !TokenStoreMark.isAdded(store)
-        || Arrays.equals(read(store, introduction, NOT_INTRODUCED), INTRODUCED);
+  private static boolean isIntroduced(ObjectStore store, String name) {
+    return Arrays.equals(read(store, name, NOT_INTRODUCED), INTRODUCED);
   }
 
   /** Raises that end to at least the given one, and calls back with the result. */
@@ -335,6 +344,11 @@ public final class TokenStore implements TokenStoreSetup {
 
   private String registrationOf(int group, long naming) {
     return folderOf(group) + "naming-" + naming;
+  }
+
+  /** Introduces all of a cluster's groups, since it is written before any of them exists. */
+  private static String foundingOf(String cluster) {
+    return "tokens/" + cluster + "/founding";
   }
 
   private String introductionOf(int group) {

@@ -10,38 +10,22 @@ import dev.fermata.core.port.ObjectStore.Unavailable;
  * and would otherwise pass for the store of a cluster whose groups have never moved.
  *
  * <p>Invariant: only set-up writes the mark, at an operator's request. It holds a random id, by
- * which nodes can tell that they share one store. It also says whether the store is younger than
- * its cluster, and so may have missed moves.
+ * which nodes can tell that they share one store. It says nothing of what the store knows, since a
+ * place can be marked long before or after a cluster begins to use it.
  */
 public final class TokenStoreMark {
   private static final String NAME = "fermata-token-store";
   private static final String PROBE = "tokens/probe";
 
-  /** The second line of the mark of a store that was added to an existing cluster. */
-  private static final String ADDED = "added";
-
   private static final String ADVICE =
-      "If it is not mounted, or its URL is misspelt, fix that. If this cluster has used it since before marks existed, run 'fermata mark-token-store --used-before URL'. Mark a new place without that option";
+      "If it is not mounted, or its URL is misspelt, fix that. If it is the right place, run 'fermata mark-token-store URL'";
 
   private TokenStoreMark() {}
 
-  /**
-   * Marks a place that has missed none of its cluster's moves, unless it has a mark. Checks it, and
-   * returns the id of the mark that it has.
-   */
+  /** Marks a place unless it has a mark. Checks it, and returns the id of the mark that it has. */
   public static String write(ObjectStore store, String id) {
     tryConditionalWrites(store).create(NAME, (id + "\n").getBytes(UTF_8));
     return require(store);
-  }
-
-  /** The same for a place that an existing cluster has not used yet. */
-  public static String writeAdded(ObjectStore store, String id) {
-    return write(store, id + "\n" + ADDED);
-  }
-
-  /** Whether the store may have missed moves. Throws if the place has no mark. */
-  static boolean isAdded(ObjectStore store) {
-    return read(store).endsWith("\n" + ADDED);
   }
 
   /** Tries every kind of request that nodes make of a token store, and returns the mark's id. */
@@ -53,10 +37,6 @@ public final class TokenStoreMark {
 
   /** Returns the mark's id, or throws if the place has none. */
   static String require(ObjectStore store) {
-    return read(store).lines().findFirst().orElse("");
-  }
-
-  private static String read(ObjectStore store) {
     byte[] mark;
     try {
       mark = store.get(NAME);

@@ -180,7 +180,7 @@ final class Fleet {
             replication,
             Formats.named(machine.info.getMaxFormat()));
     if (tokenStore != null) {
-      replicas.keepTokensIn(new TokenStore(tokenStore.on(loop), "", () -> "fleet", id));
+      replicas.keepTokensIn(new TokenStore(tokenStore.on(loop), "", machine.records::cluster, id));
     }
     return replicas;
   }

@@ -14,11 +14,13 @@ import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.memory.MemoryRecords;
+import dev.fermata.replication.host.TokenStore;
 import dev.fermata.replication.host.TokenStoreMark;
 import dev.fermata.replication.memory.MemoryDisk;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,19 @@ class OldDisksTest {
   }
 
   @Test
+  void andIfAnotherClusterWasFoundedWithIt() {
+    fleet = Fleet.founded(1, 3, 1, 3);
+    formerMembersReturn(
+        () -> {
+          fleet.useANewTokenStore();
+          var stores = fleet.tokenStore.on(fleet.scheduler.newLoop());
+          var founder = new TokenStore(stores, "", () -> "", "m1");
+          fleet.<String>await(then -> founder.mark("theirs", "another", then, Assertions::fail));
+        },
+        "too new to know");
+  }
+
+  @Test
   void andIfSomeNodesStillRunWithoutIt() {
     fleet = Fleet.founded(1, 3, 1, 3);
     formerMembersReturn(() -> addATokenStoreTo("n1", "n4"), "too new to know");
@@ -90,7 +105,7 @@ class OldDisksTest {
 
   private void addATokenStore() {
     fleet.useANewTokenStore();
-    TokenStoreMark.writeAdded(fleet.tokenStore, "new");
+    TokenStoreMark.write(fleet.tokenStore, "new");
   }
 
   private void addATokenStoreTo(String... nodes) {
@@ -130,7 +145,7 @@ class OldDisksTest {
   }
 
   @Test
-  void aStoreOfAnEarlierReleaseIsUsedOnceItIsMarked() {
+  void aStoreThatLostItsMarkIsUsedOnceItIsMarked() {
     fleet = Fleet.withTokenStore(3, 1);
     put("n1");
     fleet.tokenStore.delete("fermata-token-store");
@@ -139,6 +154,24 @@ class OldDisksTest {
     assertThat(reasonsAt("n1")).contains("fermata mark-token-store");
 
     TokenStoreMark.write(fleet.tokenStore, "late");
+    assertThat(copiesAt("n1")).hasValue(1);
+  }
+
+  /** It has no record of its founding, so it may have been added after the last move. */
+  @Test
+  void aStoreOfAnEarlierReleaseVouchesOnlyOnceALeaderHasRunWithIt() {
+    fleet = Fleet.withTokenStore(3, 1);
+    put("n1");
+    fleet.tokenStore.delete("tokens/" + fleet.view().getCluster() + "/founding");
+    var nodes = List.of("n1", "n2", "n3");
+    nodes.forEach(node -> rebootOn(node, copyOf(node)));
+    assertThat(copiesAt("n1")).isEmpty();
+    assertThat(reasonsAt("n1")).contains("too new to know", "unsafe-trust-disk");
+
+    nodes.forEach(node -> fleet.await(fleet.admin(node)::trustDisk));
+    assertThat(copiesAt("n1")).hasValue(1);
+
+    nodes.forEach(node -> rebootOn(node, copyOf(node)));
     assertThat(copiesAt("n1")).hasValue(1);
   }
 

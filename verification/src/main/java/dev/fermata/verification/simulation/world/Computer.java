@@ -114,7 +114,7 @@ public final class Computer {
     var replicas = new Replicas(id, loop, disk.mount(loop), limits, format);
     replicas.countWith(this::onEvent);
     if (fleet.tokenStore != null) {
-      replicas.keepTokensIn(new TokenStore(fleet.tokenStore.on(loop), "", () -> "cluster", id));
+      replicas.keepTokensIn(new TokenStore(fleet.tokenStore.on(loop), "", records::cluster, id));
     }
     if (fleet.shape.microsPerTask() > 0) {
       loop.slowDown(fleet.shape.microsPerTask());
