@@ -60,8 +60,27 @@ public interface Monitor {
 
   default void trace(Ended ended) {}
 
-  /** A commit was acknowledged this long after its last answer had reached the first node. */
-  default void acknowledged(long millis) {}
+  /** A workflow has ended this long after its start. */
+  default void lasted(String type, long millis) {}
+
+  /**
+   * A commit was acknowledged. The times add up to the wait since its last answer had reached the
+   * first node.
+   */
+  default void acknowledged(long runMillis, long prepareMillis, long decisionMillis) {}
+
+  /** A shard's log has taken this long to record the decision of an attempt. */
+  default void decided(int shard, long millis) {}
+
+  /**
+   * An attempt that changes a channel of this name has taken so long to reach its decision.
+   *
+   * @param refused whether the channel's shard refused it
+   */
+  default void prepared(String channel, long millis, boolean refused) {}
+
+  /** An attempt at an outside call has ended, so long after it was given to its sender. */
+  default void called(String service, long millis) {}
 
   /** A shard's leader has applied a command. */
   default void applied() {}

@@ -34,12 +34,17 @@ class MonitoringIT {
     rig.stock("timed");
     rig.http.put("/v1/workflows/timed", Rig.purchase("timed")).is(202);
     var approval = rig.services.approvalPath("timed");
-    double before = sum("fermata_answer_to_ack_seconds_count");
+    var counts =
+        List.of(
+            "fermata_answer_to_ack_seconds_count",
+            "fermata_ack_phase_seconds_count{phase=\"prepare\"}",
+            "fermata_workflow_duration_seconds_count{type=\"purchase\"}");
+    var expected = counts.stream().map(count -> sum(count) + 1).toList();
 
     rig.http.post(approval, "{'ref': 'boss', 'approved': true}").is(200);
     rig.http.ending("timed");
 
-    assertThat(sum("fermata_answer_to_ack_seconds_count")).isEqualTo(before + 1);
+    assertThat(counts.stream().map(this::sum)).isEqualTo(expected);
   }
 
   @Test

@@ -143,7 +143,7 @@ public final class Inspector {
         InspectRequest.newBuilder().setPulse(true),
         loop.timings().request().surveyTimeoutMillis,
         Coverage.PARTIAL,
-        Activity::of,
+        result -> Activity.of(result, router::shardOf),
         then);
   }
 

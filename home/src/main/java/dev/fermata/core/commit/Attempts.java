@@ -125,7 +125,7 @@ public final class Attempts {
     List.copyOf(attempts.keySet()).forEach(this::remove);
   }
 
-  boolean contains(AttemptId id) {
+  public boolean contains(AttemptId id) {
     return attempts.containsKey(id);
   }
 

@@ -1,7 +1,5 @@
 package dev.fermata.node.process;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.sun.management.ThreadMXBean;
 import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.LaneScheduler;
@@ -23,9 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -38,7 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +44,6 @@ final class Metrics implements Monitor {
   private static final long READINESS_MILLIS = 2_000;
   private static final int MAX_CHANNEL_TAGS = 100;
   private static final String OTHER_CHANNELS = "(other)";
-  private static final Duration[] BUCKETS =
-      LongStream.of(1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 500, 1_000, 2_000, 5_000, 20_000)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
 
   private record Counters(
       Counter started,
@@ -62,7 +53,7 @@ final class Metrics implements Monitor {
       Counter starvingRewinds) {}
 
   private final MeterRegistry registry;
-  private final Timer answerToAck;
+  private final WaitMetrics waits;
   private final Counter conflicts;
   private final Counter commands;
   private final Counter grantedTickets;
@@ -86,6 +77,7 @@ final class Metrics implements Monitor {
 
   Metrics(MeterRegistry registry) {
     this.registry = registry;
+    waits = new WaitMetrics(registry);
     services = new ServiceMetrics(registry, censuses.values());
     malformed(OTHER_CHANNELS, 0);
     for (var cause : ElectionCause.values()) {
@@ -128,11 +120,6 @@ final class Metrics implements Monitor {
         refusalsOf(work.label(), cause.label());
       }
     }
-    answerToAck =
-        Timer.builder("fermata.answer.to.ack")
-            .description("From the arrival of a workflow's last answer at any node to its commit")
-            .serviceLevelObjectives(BUCKETS)
-            .register(registry);
     commands =
         Counter.builder("fermata.commands")
             .description("Commands applied by leaders of shards")
@@ -369,8 +356,28 @@ final class Metrics implements Monitor {
   }
 
   @Override
-  public void acknowledged(long millis) {
-    answerToAck.record(millis, MILLISECONDS);
+  public void lasted(String type, long millis) {
+    waits.lasted(type, millis);
+  }
+
+  @Override
+  public void acknowledged(long runMillis, long prepareMillis, long decisionMillis) {
+    waits.acknowledged(runMillis, prepareMillis, decisionMillis);
+  }
+
+  @Override
+  public void decided(int shard, long millis) {
+    waits.decided(shard, millis);
+  }
+
+  @Override
+  public void prepared(String channel, long millis, boolean refused) {
+    waits.prepared(channel, millis, refused);
+  }
+
+  @Override
+  public void called(String service, long millis) {
+    services.called(service, millis);
   }
 
   @Override
@@ -433,6 +440,7 @@ final class Metrics implements Monitor {
     Objects.<List<Gauge>>requireNonNullElse(shards.remove(shard), List.of())
         .forEach(registry::remove);
     censuses.remove(shard);
+    waits.deposed(shard);
   }
 
   private Counters counters(String type) {

@@ -1,5 +1,7 @@
 package dev.fermata.node.process;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.ServiceCensus;
@@ -7,11 +9,10 @@ import dev.fermata.core.tuple.Namespace;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -20,13 +21,15 @@ final class ServiceMetrics {
   /** Services beyond this many share one label, since a program may compute service names. */
   private static final int MAX_SERVICES = 200;
 
-  private static final String OTHERS = "(others)";
+  /**
+   * @param attempts a counter for each outcome
+   */
+  private record Service(List<Counter> attempts, Timer calls) {}
 
   private final MeterRegistry registry;
   private final Collection<Census> censuses;
 
-  /** For each label, a counter for each outcome. */
-  private final Map<String, List<Counter>> attempts = new ConcurrentHashMap<>();
+  private final BoundedLabels<Service> services = new BoundedLabels<>(MAX_SERVICES, this::register);
 
   /** {@code censuses} is a live view. */
   ServiceMetrics(MeterRegistry registry, Collection<Census> censuses) {
@@ -35,7 +38,11 @@ final class ServiceMetrics {
   }
 
   void attempted(String service, Monitor.Attempted outcome) {
-    metersOf(service).get(outcome.ordinal()).increment();
+    services.of(service).attempts.get(outcome.ordinal()).increment();
+  }
+
+  void called(String service, long millis) {
+    services.of(service).calls.record(millis, MILLISECONDS);
   }
 
   void prepareEnded(String service, boolean confirmed) {
@@ -43,7 +50,7 @@ final class ServiceMetrics {
         .description("Prepares at outside services whose ending has been decided")
         .tags(
             "service",
-            Namespace.DEFAULT.label(labelOf(service)),
+            Namespace.DEFAULT.label(services.labelOf(service)),
             "ending",
             confirmed ? "confirmed" : "released")
         .register(registry)
@@ -51,20 +58,12 @@ final class ServiceMetrics {
   }
 
   void counted(Census census) {
-    census.getServicesList().forEach(service -> metersOf(service.getService()));
+    census.getServicesList().forEach(service -> services.of(service.getService()));
   }
 
-  private List<Counter> metersOf(String service) {
-    var known = attempts.get(service);
-    return known != null ? known : attempts.computeIfAbsent(labelOf(service), this::register);
-  }
-
-  private String labelOf(String service) {
-    return attempts.containsKey(service) || attempts.size() < MAX_SERVICES ? service : OTHERS;
-  }
-
-  private List<Counter> register(String label) {
+  private Service register(String label) {
     calls(label, "in_flight", ServiceCensus::getInFlight);
+    calls(label, "accepted", ServiceCensus::getAccepted);
     calls(label, "waiting", ServiceCensus::getWaiting);
     calls(label, "pending", ServiceCensus::getPending);
     calls(label, "failed", ServiceCensus::getFailed);
@@ -72,6 +71,16 @@ final class ServiceMetrics {
         .description("Shards that hold this service's calls back, since it keeps failing")
         .tag("service", Namespace.DEFAULT.label(label))
         .register(registry);
+    return new Service(
+        attempts(label),
+        Timer.builder("fermata.service.call")
+            .description("From the sending of a call to its answer, or to that attempt's failure")
+            .tag("service", Namespace.DEFAULT.label(label))
+            .serviceLevelObjectives(WaitMetrics.LONG_BUCKETS)
+            .register(registry));
+  }
+
+  private List<Counter> attempts(String label) {
     return Stream.of(Monitor.Attempted.values())
         .map(
             outcome ->
@@ -97,7 +106,7 @@ final class ServiceMetrics {
   private long sum(String label, ToLongFunction<ServiceCensus> count) {
     return censuses.stream()
         .flatMap(census -> census.getServicesList().stream())
-        .filter(service -> labelOf(service.getService()).equals(label))
+        .filter(service -> services.labelOf(service.getService()).equals(label))
         .mapToLong(count)
         .sum();
   }

@@ -738,7 +738,7 @@ paths:
     x-scope: cluster
     get:
       operationId: activity
-      summary: Rates, latency and the hottest channels
+      summary: Rates and latencies, by type, service, shard and channel
       responses:
         '200':
           description: The whole cluster's last five to ten seconds.
@@ -1719,32 +1719,85 @@ components:
         call: { type: [string, 'null'], description: The start of an open call's `Fermata-Call`. }
         at: { type: string, examples: ['Purchase.java:97'] }
 
+    Latency:
+      type: [object, 'null']
+      description: In milliseconds, rounded up by at most a sixteenth. Null if nothing was measured.
+      required: [p50, p99, max]
+      properties:
+        p50: { type: integer }
+        p99: { type: integer }
+        max: { type: integer }
+
     Activity:
       type: object
       required:
-        [running, commitsPerSecond, abortsPerSecond, conflictsPerSecond, answerToAckMillis, hottest, silent]
+        [running, commitsPerSecond, abortsPerSecond, conflictsPerSecond, answerToAckMillis, ackPhaseMillis, types, services, shards, hottest, silent]
       properties:
         running: { type: integer }
         commitsPerSecond: { type: number }
         abortsPerSecond: { type: number }
         conflictsPerSecond: { type: number }
-        answerToAckMillis:
-          type: [object, 'null']
-          required: [p50, p99, max]
+        answerToAckMillis: { $ref: '#/components/schemas/Latency' }
+        ackPhaseMillis:
+          type: object
+          required: [run, prepare, decision]
           properties:
-            p50: { type: integer }
-            p99: { type: integer }
-            max: { type: integer }
+            run: { $ref: '#/components/schemas/Latency' }
+            prepare: { $ref: '#/components/schemas/Latency' }
+            decision: { $ref: '#/components/schemas/Latency' }
+        types:
+          type: array
+          description: The workflows that have ended, by type.
+          items:
+            type: object
+            required: [type, endsPerSecond, durationMillis]
+            properties:
+              type: { type: string }
+              endsPerSecond: { type: number }
+              durationMillis: { $ref: '#/components/schemas/Latency' }
+        services:
+          type: array
+          description: The attempts at calls that have ended, and the calls that are open now.
+          items:
+            type: object
+            required: [service, callsPerSecond, failuresPerSecond, callMillis, inFlight, accepted, waiting, pending, failed, backingOff]
+            properties:
+              service: { type: string }
+              callsPerSecond: { type: number }
+              failuresPerSecond: { type: number }
+              callMillis: { $ref: '#/components/schemas/Latency' }
+              inFlight: { type: integer }
+              accepted: { type: integer, description: Calls that have got a 202 and wait for their answer. }
+              waiting: { type: integer, description: Calls that wait for a retry or for room. }
+              pending: { type: integer, description: After-commit calls that are not delivered yet. }
+              failed: { type: integer, description: After-commit calls that wait for an operator. }
+              backingOff: { type: boolean }
+        shards:
+          type: array
+          items:
+            type: object
+            required: [shard, leader, lane, laneLagMillis, commitsPerSecond, answerToAckMillis, decisionMillis]
+            properties:
+              shard: { type: integer }
+              leader: { type: string }
+              lane: { type: integer }
+              laneLagMillis: { type: integer }
+              commitsPerSecond: { type: number }
+              answerToAckMillis: { $ref: '#/components/schemas/Latency' }
+              decisionMillis: { $ref: '#/components/schemas/Latency' }
         hottest:
           type: array
           items:
             type: object
-            required: [channel, key, attemptsPerSecond]
+            required: [channel, key, shard, attemptsPerSecond, conflictsPerSecond, prepareMillis]
             properties:
               channel: { type: string }
               namespace: { type: [string, 'null'], description: 'Only for a channel of another namespace, whose `channel` is then NAMESPACE/NAME.' }
               key: { type: string }
+              shard: { type: integer }
               attemptsPerSecond: { type: number }
+              conflictsPerSecond: { type: number }
+              prepareMillis: { type: number, description: The mean time from an attempt's prepares to its decision. }
         silent: { $ref: '#/components/schemas/Silent' }
 
     Zones:

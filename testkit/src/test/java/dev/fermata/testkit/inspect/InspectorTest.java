@@ -18,6 +18,7 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.WorkflowSummary;
 import dev.fermata.memory.SoloCluster;
@@ -229,6 +230,71 @@ class InspectorTest {
     assertThat(activity().hottest())
         .extracting(Activity.HotChannel::channel)
         .contains("tickets", "sold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowServiceIsNamedWithItsTimeAndTheWorkflowsDuration(boolean leaderChanges) {
+    transact("put", "tuple", "a", 7);
+    start("w", "sell", 1);
+    cluster.scheduler().runFor(4_000);
+    if (leaderChanges) {
+      cluster.failOver();
+    }
+    cluster.scheduler().runFor(4_000);
+    assertThat(activity().services().getFirst().inFlight()).isEqualTo(1);
+
+    calls
+        .getFirst()
+        .accept(new CallTransport.Responded(200, ByteString.copyFromUtf8("{\"number\":950}")));
+    cluster.scheduler().runFor(500);
+
+    var activity = activity();
+    var till = activity.services().getFirst();
+    assertThat(till.service()).isEqualTo("till");
+    assertThat(till.inFlight()).isZero();
+    assertThat(till.failuresPerSecond()).isZero();
+    assertThat(till.callMillis().max()).isBetween(7_000L, 9_000L);
+    assertThat(activity.types()).extracting(Activity.Type::type).containsExactly("sell");
+    assertThat(activity.types().getFirst().durationMillis().p50()).isBetween(8_000L, 9_000L);
+    var phases = activity.ackPhaseMillis();
+    assertThat(phases.run().max() + phases.prepare().max() + phases.decision().max())
+        .isEqualTo(activity.answerToAckMillis().max());
+    var router = cluster.lane().router();
+    assertThat(activity.shards())
+        .filteredOn(shard -> shard.answerToAckMillis() != null)
+        .extracting(Activity.Shard::shard)
+        .containsExactly(router.homeOf("w"));
+    assertThat(activity.hottest())
+        .isNotEmpty()
+        .allMatch(hot -> hot.shard() == router.shardOf(hot.key()));
+  }
+
+  @Test
+  void callsThatAreAcceptedAndNeverAnsweredAreCountedThroughFailovers() {
+    transact("put", "tuple", "a", 7);
+    IntStream.range(0, 5).forEach(i -> start("w" + i, "sell", 1));
+    cluster.scheduler().runFor(LONG_ENOUGH_TO_PARK);
+    calls.forEach(call -> call.accept(new CallTransport.Responded(202, ByteString.EMPTY)));
+    cluster.scheduler().runFor(Duration.ofMinutes(5).toMillis());
+    cluster.failOver();
+    assertThat(activity().services()).extracting(Activity.Service::accepted).containsExactly(5L);
+
+    cluster.<Status>done(then -> cluster.lane().clientService().cancel("w0", then));
+
+    assertThat(activity().services()).extracting(Activity.Service::accepted).containsExactly(4L);
+  }
+
+  @Test
+  void theTriggersOwnTransactionsAreNoCommits() {
+    var body = "{\"put\":[{\"channel\":\"tickets\",\"key\":\"a\",\"tuple\":{}}]}";
+    var id = Limits.TRIGGER_CHANNELS + "#1";
+
+    cluster.<Status>done(
+        then -> cluster.lane().clientService().transact(id, ByteString.copyFromUtf8(body), then));
+
+    assertThat(activity().commitsPerSecond()).isZero();
+    assertThat(activity().hottest()).isEmpty();
   }
 
   @ParameterizedTest

@@ -10,12 +10,14 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.home.leader.WritingAheadTest.CountingStore;
 import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.state.CallQueue;
+import dev.fermata.core.home.state.CallReports;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.home.tables.Answers;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Intent;
@@ -96,6 +98,10 @@ class SavedBytesTest {
           .as("seed %d", seed)
           .isEqualTo(kept.apply(command, time));
       reloaded.save();
+      var open = CallReports.of(workflow().calls(), CALLS);
+      assertThat(kept.workflows.callQueue().count("shop", CallQueue.Section.ACCEPTED))
+          .as("seed %d", seed)
+          .isBetween(0L, open.stream().filter(it -> it.getStage() == Stage.ACCEPTED).count());
     }
 
     HomeCommand.Builder command() {

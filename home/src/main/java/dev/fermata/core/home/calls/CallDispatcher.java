@@ -44,6 +44,11 @@ import org.slf4j.LoggerFactory;
  * the call can succeed.
  */
 public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
+  /** Is told how long each attempt took. */
+  public interface Timer {
+    void timed(String service, long millis, boolean failed);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
 
   private final CallQueue queue;
@@ -53,6 +58,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final Router router;
   private final Loop loop;
   private final Monitor monitor;
+  private final Timer timer;
   private final MemoryBudget budget;
   private final int shard;
   private final Map<String, ServiceCalls> services = new LinkedHashMap<>();
@@ -67,7 +73,9 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
       Router router,
       Loop loop,
       MemoryBudget budget,
-      Monitor monitor) {
+      Monitor monitor,
+      Timer timer) {
+    this.timer = timer;
     this.budget = budget;
     this.shard = shard;
     this.queue = workflows.callQueue();
@@ -235,6 +243,11 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   public void prepareEnded(String name, ByteString prepare, boolean confirmed) {
     service(name).prepareEnded(prepare);
     monitor.prepareEnded(name, confirmed);
+  }
+
+  @Override
+  public void timed(String name, long millis, boolean failed) {
+    timer.timed(name, millis, failed);
   }
 
   @Override

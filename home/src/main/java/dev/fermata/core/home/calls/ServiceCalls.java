@@ -287,7 +287,8 @@ final class ServiceCalls {
     long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
     offers.values().removeIf(offer -> offer.madeAt <= lapsed);
     keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
-    if (hasQueued() || inFlight() + count(Section.DETACHED_FAILED) + count(Section.VOTED) > 0) {
+    long kept = count(Section.DETACHED_FAILED) + count(Section.VOTED) + count(Section.ACCEPTED);
+    if (hasQueued() || inFlight() + kept > 0) {
       usedAt = loop.millis();
     }
   }
@@ -343,6 +344,7 @@ final class ServiceCalls {
                 + count(Section.ENDING_RETRY)
                 + count(Section.DETACHED_SENDING))
         .setFailed(count(Section.DETACHED_FAILED))
+        .setAccepted(count(Section.ACCEPTED))
         .setBackingOff(health.isDown())
         .build();
   }
@@ -536,8 +538,8 @@ final class ServiceCalls {
               Math.min(roomBesideEndings(), detachedRoom());
           case ENDING_NEW, ENDING_RETRY, ENDING_REFUSED ->
               Math.min(room(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
-          case HELD, EARLY_RETRY, RETRY, SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED ->
-              roomBesideEndings();
+          case HELD, EARLY_RETRY, RETRY -> roomBesideEndings();
+          case SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED, ACCEPTED -> 0;
         };
     return Math.min(room, maxOffers - offers.size());
   }

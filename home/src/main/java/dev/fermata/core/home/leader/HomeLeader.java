@@ -111,9 +111,10 @@ public final class HomeLeader implements Home.Listener {
     this.policy = policy;
     this.loop = loop;
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
+    homeMetrics = new HomeMetrics(shard, router, loop, monitor);
     coordinator =
         new Coordinator(
-            shard, term, home.attempts, router, positions, lane.memory(), homeLog::propose);
+            shard, term, home.attempts, router, positions, lane.memory(), this::proposeForCommit);
     scheduler =
         new WorkflowScheduler(
             home.workflows,
@@ -128,7 +129,15 @@ public final class HomeLeader implements Home.Listener {
     slices = new Slices(loop, lane, shard);
     dispatcher =
         new CallDispatcher(
-            shard, home.workflows, workerPool, homeLog, router, loop, lane.memory(), monitor);
+            shard,
+            home.workflows,
+            workerPool,
+            homeLog,
+            router,
+            loop,
+            lane.memory(),
+            monitor,
+            homeMetrics::called);
     broker = new ClaimBroker(home.claims, homeLog, router, loop);
     leaseReports = new LeaseReports(home.workflows, homeLog, loop);
     startGates = new StartGates(scheduler, router, loop, cutDelayMillis, dispatcher::heldCalls);
@@ -154,7 +163,6 @@ public final class HomeLeader implements Home.Listener {
             scheduler::readAgain,
             scheduler::mustWatchesWait);
     longPolls = new LongPolls(home.workflows, homeLog, loop);
-    homeMetrics = new HomeMetrics(loop, monitor);
 
     answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, startGates, replyCheck);
     messageIntake = new MessageIntake(home.workflows, stampingLog, answerIntake, monitor);
@@ -294,7 +302,8 @@ public final class HomeLeader implements Home.Listener {
               () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));
       case CALLS ->
           homeLog.confirm(() -> reply.accept(response.setCalls(list(request.getCalls())).build()));
-      case PULSE -> reply.accept(response.setPulse(homeMetrics.pulse(running())).build());
+      case PULSE ->
+          reply.accept(response.setPulse(homeMetrics.pulse(running(), services())).build());
       case KIND_NOT_SET -> reply.accept(response.build());
     }
   }
@@ -404,9 +413,14 @@ public final class HomeLeader implements Home.Listener {
   @Override
   public void decided(Attempt attempt) {
     coordinator.decided(attempt);
-    if (!attempt.hasPosition()) {
-      homeMetrics.conflicted();
+    homeMetrics.decided(attempt);
+  }
+
+  private void proposeForCommit(HomeCommand command) {
+    if (command.hasDecide()) {
+      homeMetrics.deciding(command.getDecide());
     }
+    homeLog.propose(command);
   }
 
   /** The command says whether its wait is indexed, so that all replicas store the same. */
@@ -526,12 +540,15 @@ public final class HomeLeader implements Home.Listener {
           dispatcher.applied(append);
           if (append.hasAttempt()) {
             coordinator.appended(append.getAttempt());
-            homeMetrics.attempted(append);
+            if (!home.attempts.contains(append.getAttempt())) {
+              homeMetrics.dropped(append.getAttempt());
+            }
           }
           reply.accept(response);
         };
     var command = HomeCommand.newBuilder().setAppend(append).build();
     if (append.hasAttempt()) {
+      homeMetrics.attempted(append);
       // It waits for its decision, so that both share a replicated write.
       homeLog.proposeBatched(command, then);
     } else {

@@ -6,20 +6,26 @@ import dev.fermata.core.home.task.LeaderTask;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.WorkflowTimings;
+import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Decide;
 import dev.fermata.core.schema.FailedBranches;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Malformed;
+import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.Pulse;
+import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Setbacks;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,39 +37,43 @@ import org.slf4j.LoggerFactory;
 final class HomeMetrics implements LeaderTask {
   private static final Logger LOG = LoggerFactory.getLogger(HomeMetrics.class);
 
-  /**
-   * The most channels that one window counts. Later ones are ignored, since a hot channel almost
-   * always appears early.
-   */
-  private static final int MAX_CHANNELS = 256;
+  /** How the ids of the transactions begin by which triggers keep their own state. */
+  private static final String BOOKKEEPING = Limits.TRIGGER_CHANNELS + "#";
 
-  private static final int HOTTEST = 32;
+  /** An attempt that this leader has begun, and whose decision the log has yet to apply. */
+  private static final class OpenAttempt {
+    final Append append;
+    final long beganAt;
+    long decidedAt;
+    int refusedBy = -1;
 
-  private static final class Window {
-    final long since;
-    final Map<Long, Long> answerToAck = new HashMap<>();
-    final Map<ChannelId, Long> channels = new LinkedHashMap<>();
-    long commits;
-    long aborts;
-    long conflicts;
-    boolean loggedMalformed;
-
-    Window(long since) {
-      this.since = since;
+    OpenAttempt(Append append, long now) {
+      this.append = append;
+      beganAt = decidedAt = now;
     }
   }
 
+  private final int shard;
+  private final Router router;
   private final Loop loop;
   private final Monitor monitor;
 
-  private Window earlier;
-  private Window current;
+  /** By their counters, which are unique within a term. */
+  private final Map<Long, OpenAttempt> attempts = new HashMap<>();
 
-  HomeMetrics(Loop loop, Monitor monitor) {
+  /** The attempt that the command which is being applied has committed. */
+  private @Nullable OpenAttempt committed;
+
+  private MetricsWindow earlier;
+  private MetricsWindow current;
+
+  HomeMetrics(int shard, Router router, Loop loop, Monitor monitor) {
+    this.shard = shard;
+    this.router = router;
     this.loop = loop;
     this.monitor = monitor;
-    earlier = new Window(loop.millis());
-    current = new Window(loop.millis());
+    earlier = new MetricsWindow(loop.millis());
+    current = new MetricsWindow(loop.millis());
   }
 
   void started(WorkflowState workflow) {
@@ -78,20 +88,65 @@ final class HomeMetrics implements LeaderTask {
     }
   }
 
+  void called(String service, long millis, boolean failed) {
+    current.called(service, millis, failed);
+    monitor.called(service, millis);
+  }
+
+  /** Its prepares have just been sent. */
   void attempted(Append append) {
-    for (var part : append.getPartsList()) {
-      var counted = HashSet.<ChannelId>newHashSet(2);
-      for (var delta : part.getDeltasList()) {
-        if (counted.add(delta.getChannel())) {
-          countAttempt(delta.getChannel());
-        }
-      }
+    attempts.put(append.getAttempt().getCounter(), new OpenAttempt(append, loop.millis()));
+  }
+
+  /** The log has refused its append. */
+  void dropped(AttemptId id) {
+    attempts.remove(id.getCounter());
+  }
+
+  /** This decision is being proposed. */
+  void deciding(Decide decide) {
+    var open = find(decide.getDecision().getAttempt());
+    if (open != null) {
+      open.decidedAt = loop.millis();
+      open.refusedBy = decide.getDecision().hasPosition() ? -1 : decide.getConflict().getShard();
     }
   }
 
-  void conflicted() {
-    current.conflicts++;
-    monitor.conflicted();
+  /** The log has applied this attempt's decision. If that is a commit, {@link #ended} follows. */
+  void decided(Attempt attempt) {
+    if (!attempt.hasPosition()) {
+      current.conflicts++;
+      monitor.conflicted();
+    }
+    var open = find(attempt.getId());
+    committed = attempt.hasPosition() ? open : null;
+    if (open == null) {
+      return;
+    }
+    dropped(attempt.getId());
+    long writeMillis = loop.millis() - open.decidedAt;
+    current.writes.add(writeMillis);
+    monitor.decided(shard, writeMillis);
+    if (!isBookkeeping(open.append.getWorkflow())) {
+      open.append.getPartsList().forEach(part -> countChannels(open, part));
+    }
+  }
+
+  private @Nullable OpenAttempt find(AttemptId id) {
+    var open = attempts.get(id.getCounter());
+    return open != null && open.append.getAttempt().getTerm() == id.getTerm() ? open : null;
+  }
+
+  private void countChannels(OpenAttempt open, Part part) {
+    long millis = open.decidedAt - open.beganAt;
+    boolean refused = part.getShard() == open.refusedBy;
+    var counted = HashSet.<ChannelId>newHashSet(2);
+    for (var delta : part.getDeltasList()) {
+      if (counted.add(delta.getChannel())) {
+        current.attempted(delta.getChannel(), millis, refused);
+        monitor.prepared(delta.getChannel().getName(), millis, refused);
+      }
+    }
   }
 
   void paused(WorkflowState workflow) {
@@ -160,28 +215,50 @@ final class HomeMetrics implements LeaderTask {
   }
 
   void ended(WorkflowState workflow) {
-    boolean committed = workflow.hasCommitted();
-    monitor.ended(workflow.start().getType(), committed);
+    var start = workflow.start();
+    var attempt = committed;
+    committed = null;
+    monitor.ended(start.getType(), workflow.hasCommitted());
     if (monitor.traces()) {
       monitor.trace(
           new Monitor.Ended(
-              workflow.start(),
-              workflow.status(),
-              workflow.firstAttemptWallMillis(),
-              loop.wallMillis()));
+              start, workflow.status(), workflow.firstAttemptWallMillis(), loop.wallMillis()));
     }
-    if (!committed) {
+    if (isBookkeeping(workflow.id())) {
+      return;
+    }
+    if (!start.getProgram().isEmpty()) {
+      long millis = since(start.getWallMillis());
+      current.lasted(start.getType(), millis);
+      monitor.lasted(start.getType(), millis);
+    }
+    if (!workflow.hasCommitted()) {
       current.aborts++;
       return;
     }
     current.commits++;
     if (workflow.answeredWallMillis() != 0) {
-      // The answer may have reached another node or leader, so this uses wall clocks, and includes
-      // their skew.
-      long millis = Math.max(0, loop.wallMillis() - workflow.answeredWallMillis());
-      current.answerToAck.merge(rounded(millis), 1L, Long::sum);
-      monitor.acknowledged(millis);
+      acknowledged(since(workflow.answeredWallMillis()), attempt);
     }
+  }
+
+  /** Without an attempt of this leader's, the whole wait counts as the run. */
+  private void acknowledged(long millis, @Nullable OpenAttempt attempt) {
+    long decision = attempt == null ? 0 : Math.min(millis, loop.millis() - attempt.decidedAt);
+    long prepare =
+        attempt == null ? 0 : Math.min(millis - decision, attempt.decidedAt - attempt.beganAt);
+    long run = millis - prepare - decision;
+    current.acknowledged(run, prepare, decision);
+    monitor.acknowledged(run, prepare, decision);
+  }
+
+  /** That time may be another node's, so the result includes the skew of their clocks. */
+  private long since(long wallMillis) {
+    return Math.max(0, loop.wallMillis() - wallMillis);
+  }
+
+  private static boolean isBookkeeping(String workflow) {
+    return Namespace.localName(workflow).startsWith(BOOKKEEPING);
   }
 
   @Override
@@ -191,40 +268,18 @@ final class HomeMetrics implements LeaderTask {
   public void tick() {
     if (loop.millis() - current.since >= WorkflowTimings.METRICS_WINDOW_MILLIS) {
       earlier = current;
-      current = new Window(loop.millis());
+      current = new MetricsWindow(loop.millis());
     }
   }
 
-  Pulse pulse(long running) {
-    var answerToAck = new TreeMap<>(earlier.answerToAck);
-    current.answerToAck.forEach((millis, count) -> answerToAck.merge(millis, count, Long::sum));
-    var channels = new LinkedHashMap<>(earlier.channels);
-    current.channels.forEach((channel, count) -> channels.merge(channel, count, Long::sum));
-    var pulse =
-        Pulse.newBuilder()
-            .setSpanMillis(loop.millis() - earlier.since)
-            .setRunning(running)
-            .setCommits(earlier.commits + current.commits)
-            .setAborts(earlier.aborts + current.aborts)
-            .setConflicts(earlier.conflicts + current.conflicts)
-            .putAllAnswerToAck(answerToAck);
-    channels.entrySet().stream()
-        .sorted(Map.Entry.<ChannelId, Long>comparingByValue().reversed())
-        .limit(HOTTEST)
-        .forEach(
-            hot -> pulse.addHottestBuilder().setChannel(hot.getKey()).setAttempts(hot.getValue()));
-    return pulse.build();
-  }
-
-  private void countAttempt(ChannelId channel) {
-    if (current.channels.size() < MAX_CHANNELS || current.channels.containsKey(channel)) {
-      current.channels.merge(channel, 1L, Long::sum);
-    }
-  }
-
-  /** Rounds up to five significant bits, which leaves a few hundred distinct values at most. */
-  private static long rounded(long millis) {
-    long step = Math.max(1, Long.highestOneBit(millis) >> 4);
-    return Math.ceilDiv(millis, step) * step;
+  Pulse pulse(long running, List<ServiceCensus> services) {
+    return MetricsWindow.sumOf(List.of(earlier, current))
+        .setSpanMillis(loop.millis() - earlier.since)
+        .setRunning(running)
+        .addAllServices(services)
+        .setLeader(router.self().getNode())
+        .setLane(router.lane())
+        .setLaneLagMillis(loop.lagMillis())
+        .build();
   }
 }

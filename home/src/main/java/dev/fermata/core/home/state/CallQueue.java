@@ -56,10 +56,12 @@ public final class CallQueue {
     /** A vote that has said yes, and has no ending yet. These too are only counted. */
     VOTED,
     /** Like {@link #ENDING_REFUSED}, for an {@code onEnd}, which frees no locks. */
-    DETACHED_REFUSED;
+    DETACHED_REFUSED,
+    /** Its service has said 202, and a branch waits for the answer. These are only counted. */
+    ACCEPTED;
 
     private boolean isIndexed() {
-      return this != SENDING && this != VOTED;
+      return this != SENDING && this != VOTED && this != ACCEPTED;
     }
   }
 
@@ -94,6 +96,9 @@ public final class CallQueue {
 
     /** A confirm or a release is recorded for an outside service. */
     default void prepareEnded(String service, ByteString prepare, boolean confirmed) {}
+
+    /** An attempt has ended this long after it got its sender: by an answer, error or timeout. */
+    default void timed(String service, long millis, boolean failed) {}
 
     /** An attempt has got a 2xx. */
     default void succeeded(String service) {}

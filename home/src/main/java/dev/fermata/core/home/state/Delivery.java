@@ -50,6 +50,9 @@ final class Delivery extends KeptIntent {
   /** For a once call, the shard time of that request, until it is let go. Otherwise 0. */
   private long grantedAt;
 
+  /** The shard time at which the attempt that is out got its sender, or 0. */
+  private long sentAt;
+
   /** A new call. {@link #send} or {@link #waitUntil} must follow. */
   Delivery(Outbox outbox, Intent intent) {
     super(intent);
@@ -83,6 +86,7 @@ final class Delivery extends KeptIntent {
     delivery.owner = state.getStage() == Stage.SENDING ? stored.getOwner() : null;
     delivery.nonce = stored.getNonce();
     delivery.grantedAt = state.getGrantedAt();
+    delivery.sentAt = state.getSentAt();
     return delivery;
   }
 
@@ -102,7 +106,7 @@ final class Delivery extends KeptIntent {
     }
     if (stage != Stage.CLOSED || detached || hasIntent()) {
       var state = past.state().toBuilder().setOutcomeUnknown(past.state().getOutcomeUnknown());
-      state.setGrantedAt(owner == null ? 0 : grantedAt);
+      state.setGrantedAt(owner == null ? 0 : grantedAt).setSentAt(sentAt);
       stored.setDelivery(
           state.setStage(stage).setGeneration(generation).setDue(due).setDetached(detached));
     }
@@ -152,6 +156,10 @@ final class Delivery extends KeptIntent {
 
   long due() {
     return due;
+  }
+
+  long sentAt() {
+    return sentAt;
   }
 
   PastSends past() {
@@ -263,6 +271,7 @@ final class Delivery extends KeptIntent {
         stage == Stage.SENDING, "%s: a call that is %s gets a sender", outbox.workflow, stage);
     owner = grant.sender();
     nonce = grant.nonce();
+    sentAt = Math.max(1, grant.time());
     past = past.sentBy(grant, intent);
     grantedAt = intent.getKind() == Intent.Kind.ONCE ? grant.time() : 0;
     outbox.listener().sending(intent.getService(), call, () -> intent().getRequest().size());
@@ -423,6 +432,7 @@ final class Delivery extends KeptIntent {
       enter(Stage.WAITING, due);
       return null;
     }
+    reportTime(time, true);
     past = failed.toRepeatAfter(report);
     enter(Stage.WAITING, time + wait);
     var retry =
@@ -477,6 +487,9 @@ final class Delivery extends KeptIntent {
     boolean refused = answer.getKind() == Answer.Kind.FAILED;
     boolean lost = answer.getKind() == Answer.Kind.LOST;
     leaveQueue();
+    if (answer.getKind() != Answer.Kind.CANCELLED) {
+      reportTime(time, answer.getKind() != Answer.Kind.VALUE);
+    }
     if ((refused || lost) && before != Stage.FAILED) {
       past = past.endedBy(answer);
     }
@@ -511,6 +524,12 @@ final class Delivery extends KeptIntent {
       forgetIntent(abandoned && before == Stage.SENDING);
     }
     return notice;
+  }
+
+  private void reportTime(long time, boolean failed) {
+    if (sentAt != 0) {
+      outbox.listener().timed(intent.getService(), Math.max(0, time - sentAt), failed);
+    }
   }
 
   private void fail(Answer refusal, long time) {
@@ -593,6 +612,7 @@ final class Delivery extends KeptIntent {
     due = time;
     generation++;
     owner = null;
+    sentAt = next == Stage.ACCEPTED ? sentAt : 0;
     outbox.enter(this);
   }
 

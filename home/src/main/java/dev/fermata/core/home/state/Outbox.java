@@ -72,7 +72,8 @@ final class Outbox {
       case SENDING -> call.isDetached() ? Section.DETACHED_SENDING : Section.SENDING;
       case FAILED -> call.isDetached() ? Section.DETACHED_FAILED : null;
       case CLOSED -> call.isVote() && call.past().state().getVoted() ? Section.VOTED : null;
-      case ACCEPTED, UNRECOGNIZED -> null;
+      case ACCEPTED -> call.isDetached() || call.sentAt() == 0 ? null : Section.ACCEPTED;
+      case UNRECOGNIZED -> null;
     };
   }
 
