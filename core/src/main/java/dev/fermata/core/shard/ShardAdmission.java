@@ -6,6 +6,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.admission.Tenant;
 import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.home.scheduling.StartGate;
 import dev.fermata.core.port.Log;
@@ -117,7 +118,7 @@ final class ShardAdmission implements Server {
     }
   }
 
-  private LaneScheduler.Tenant tenantOf(Start start) {
+  private Tenant tenantOf(Start start) {
     var namespace = Namespace.of(start.getWorkflow());
     return start.getProgram().isEmpty()
         ? scheduler.tenantOfRequest(namespace, start.getParty())
@@ -143,7 +144,7 @@ final class ShardAdmission implements Server {
   }
 
   /** Tells a start's {@link Door} if it should send fewer, and why. */
-  private static Response advising(LaneScheduler.Tenant tenant, StartGate gate, Response answer) {
+  private static Response advising(Tenant tenant, StartGate gate, Response answer) {
     boolean refused = answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
     if (!refused && !tenant.hasEnoughStarts(gate)) {
       return answer;
@@ -160,11 +161,7 @@ final class ShardAdmission implements Server {
   }
 
   private void queue(
-      LaneScheduler.Tenant tenant,
-      Priority priority,
-      int flow,
-      Request request,
-      Consumer<Response> reply) {
+      Tenant tenant, Priority priority, int flow, Request request, Consumer<Response> reply) {
     tenant.submit(
         priority,
         flow,
@@ -179,11 +176,7 @@ final class ShardAdmission implements Server {
   }
 
   private void queueRefusable(
-      LaneScheduler.Tenant tenant,
-      Priority priority,
-      int flow,
-      Request request,
-      Consumer<Response> reply) {
+      Tenant tenant, Priority priority, int flow, Request request, Consumer<Response> reply) {
     tenant.submit(
         priority,
         flow,

@@ -124,7 +124,7 @@ class ShareTest {
             });
   }
 
-  private LaneScheduler.Tenant tenant(String namespace) {
+  private Tenant tenant(String namespace) {
     return scheduler.tenant(Namespace.named(namespace), Party.CLIENTS);
   }
 

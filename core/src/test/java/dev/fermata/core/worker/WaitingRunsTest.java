@@ -1,6 +1,7 @@
 package dev.fermata.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
 
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.Flows;
@@ -12,7 +13,8 @@ import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.space.leader.VirtualLoop;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.ActiveRuns.Waiting;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +26,8 @@ class WaitingRunsTest {
 
   private final VirtualLoop loop = new VirtualLoop(0);
   private final LaneScheduler scheduler = new LaneScheduler(0, loop, Budgets.DEFAULT, Monitor.NONE);
-  private final ActiveRuns runs = new ActiveRuns(scheduler);
+  private final List<Waiting> admitted = new ArrayList<>();
+  private final ActiveRuns runs = new ActiveRuns(scheduler, admitted::add);
 
   @Test
   void namespacesGetRoomInTurn() {
@@ -34,9 +37,10 @@ class WaitingRunsTest {
         .forEach(id -> runs.enqueue(new Waiting(id, 1, false, 0, CLIENT)));
     runs.dequeue(ended);
 
-    assertThat(Stream.generate(runs::admitNext).takeWhile(Objects::nonNull))
-        .map(Waiting::workflow)
-        .containsExactly("a", shops, "b", "c");
+    assertThat(runs.admits("d", CLIENT)).isFalse();
+    loop.runFor(1);
+
+    assertThat(admitted).map(Waiting::workflow).containsExactly("a", shops, "b", "c");
     assertThat(runs.admits("d", CLIENT)).isTrue();
   }
 
@@ -45,7 +49,7 @@ class WaitingRunsTest {
     Stream.of("a", "b", "c").forEach(id -> runs.enqueue(new Waiting(id, 1, false, 0, CHILD)));
     runs.enqueue(new Waiting("put", 1, false, 0, CLIENT));
 
-    var admitted = Stream.generate(runs::admitNext).takeWhile(Objects::nonNull).toList();
+    loop.runFor(1);
 
     assertThat(admitted).map(Waiting::workflow).containsExactly("a", "put", "b", "c");
     assertThat(admitted)
@@ -58,15 +62,31 @@ class WaitingRunsTest {
     for (int i = 0; i < 1_000; i++) {
       runs.enqueue(new Waiting("c" + i, 1, false, 0, CHILD));
     }
-    var started = new AtomicBoolean();
-    scheduler
-        .tenant(Namespace.DEFAULT, Party.CHILDREN)
-        .submit(Priority.START, 7, 0, _ -> started.set(true));
+    var admittedBefore = new ArrayList<Integer>();
+    startASibling(() -> admittedBefore.add(admitted.size()));
     loop.runFor(100);
-    assertThat(started).isFalse();
+
+    assertThat(admittedBefore).singleElement(INTEGER).isGreaterThan(950);
+  }
+
+  @Test
+  void butNotOnceTheyAreLeftToTheirHomes() {
+    for (int i = 0; i < 1_000; i++) {
+      runs.enqueue(new Waiting("c" + i, 1, false, 0, CHILD));
+    }
+    var started = new AtomicBoolean();
+    startASibling(() -> started.set(true));
 
     runs.dequeueAll();
     loop.runFor(1);
     assertThat(started).isTrue();
+    assertThat(admitted).isEmpty();
+    assertThat(scheduler.waiting()).isZero();
+  }
+
+  private void startASibling(Runnable started) {
+    scheduler
+        .tenant(Namespace.DEFAULT, Party.CHILDREN)
+        .submit(Priority.START, 7, 0, _ -> started.run());
   }
 }

@@ -68,7 +68,7 @@ final class FairQueue {
     }
   }
 
-  final LaneScheduler.Tenant tenant;
+  final Tenant tenant;
   final Priority priority;
 
   /** By their gates, or else by their keys. */
@@ -91,7 +91,7 @@ final class FairQueue {
   /** Gates that were closed are asked again once in each round of the other flows. */
   private int startsSinceAsking;
 
-  FairQueue(LaneScheduler.Tenant tenant, Priority priority) {
+  FairQueue(Tenant tenant, Priority priority) {
     this.tenant = tenant;
     this.priority = priority;
   }
@@ -147,7 +147,7 @@ final class FairQueue {
     return flow;
   }
 
-  /** The same for the starts of clients that wait at this gate. */
+  /** The same for the tasks that wait at this gate. */
   Flow flow(Gate gate) {
     var flow = flows.get(gate);
     if (flow == null) {

@@ -1,8 +1,8 @@
 package dev.fermata.core.admission;
 
 /**
- * Lets the owner of a flow of starts hold it back, for a reason that the lane cannot see. The
- * starts wait in the lane's scheduler, which asks again at least once in each step of its limit.
+ * Lets the owner of a flow hold it back, for a reason that the lane cannot see. The tasks wait in
+ * the lane's scheduler, which asks again at least once in each step of its limit.
  */
 public interface Gate {
   /** Whether one more may start now. */

@@ -5,6 +5,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.timing.AdmissionTimings;
 import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +42,6 @@ public final class LaneScheduler {
    */
   private static final int TASKS_IN_A_BATCH = 8;
 
-  /**
-   * While sleepers' work waits, starts have this part of the limit. So ordinary trade goes on
-   * beside a crowd, and a flood still gives way to the work that it has caused.
-   */
-  private static final double STARTS_BESIDE_A_CROWD = 1 / 8.0;
-
-  /** One channel's recent workflows may so have a quarter of the room for resumes. */
-  private static final int RECENT_SHARES = 8;
-
   private static final int CLASSES = Priority.values().length;
 
   /**
@@ -62,218 +53,13 @@ public final class LaneScheduler {
   private static final Comparator<Tenant> LEAST_USED =
       Comparator.comparing(Tenant::share, Share.LEAST_USED);
 
-  /**
-   * One party's queues in one namespace. Each tenant with waiting work may have an equal part of
-   * the limit, whatever the others have in progress, and its backlog holds back only its own new
-   * work.
-   */
-  public final class Tenant {
-    private final List<FairQueue> queues =
-        Stream.of(Priority.values()).map(priority -> new FairQueue(this, priority)).toList();
-
-    private int waitingTasks;
-    private int tasksInProgress;
-
-    private boolean awaitsRest;
-
-    /** After a rest it gets one task, even if its namespace's runs have used the time again. */
-    private boolean hasTurn;
-
-    private final Share share;
-
-    /** Null if it belongs to no namespace. */
-    private final @Nullable Team team;
-
-    private Tenant(Share share, @Nullable Team team) {
-      this.share = share;
-      this.team = team;
-    }
-
-    public Share share() {
-      return share;
-    }
-
-    /** Queues work that is never refused. Whoever submits it must bound how much there is. */
-    public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
-      add(new Task(queue(priority).flow(flow), bytes, loop.millis(), 0, work, null));
-    }
-
-    /**
-     * Queues work that may be refused under overload.
-     *
-     * @param timeoutMillis how much longer the sender waits. With 0 there is no limit, and the work
-     *     is never refused
-     * @param bytes the size of the request
-     * @param refused is called in place of the work, perhaps before this returns
-     */
-    public void submit(
-        Priority priority,
-        int flow,
-        long timeoutMillis,
-        int bytes,
-        Consumer<Permit> work,
-        Consumer<Cause> refused) {
-      // Large requests leave half of the queue to the small ones.
-      long maxBytes = flow == Flows.LARGE ? budgets.queueBytes() / 2 : budgets.queueBytes();
-      if (timeoutMillis <= 0) {
-        submit(priority, flow, bytes, work);
-      } else if (!refusesAsFull(priority, maxBytes, refused)) {
-        long now = loop.millis();
-        add(new Task(queue(priority).flow(flow), bytes, now, now + timeoutMillis, work, refused));
-      }
-    }
-
-    /** Queues a client's small start in the same way. The starts of each gate are one flow. */
-    public void submitStart(
-        Gate gate, long timeoutMillis, int bytes, Consumer<Permit> work, Consumer<Cause> refused) {
-      if (!refusesAsFull(Priority.START, budgets.queueBytes(), refused)) {
-        long now = loop.millis();
-        var flow = queue(Priority.START).flow(gate);
-        add(new Task(flow, bytes, now, now + timeoutMillis, work, refused));
-      }
-    }
-
-    private boolean refusesAsFull(Priority priority, long maxBytes, Consumer<Cause> refused) {
-      if (queue(priority).refusableBytes() < maxBytes) {
-        return false;
-      }
-      refusals.count(priority, Cause.QUEUE_FULL);
-      refused.accept(Cause.QUEUE_FULL);
-      return true;
-    }
-
-    /** Whether so many starts wait that sending more would only make them wait longer. */
-    public boolean hasEnoughStarts(Gate gate) {
-      var oldest = queue(Priority.START).oldestIn(gate);
-      return oldest != null && loop.millis() - oldest.sinceMillis > timings.startQueueMillis;
-    }
-
-    void release(Task task) {
-      if (inProgress.remove(task)) {
-        tasksInProgress--;
-        task.flow.finished(1);
-        serveSoon();
-      }
-    }
-
-    private FairQueue queue(Priority priority) {
-      return queues.get(priority.ordinal());
-    }
-
-    private void add(Task task) {
-      task.flow.queue.add(task);
-      waiting++;
-      if (waitingTasks++ == 0) {
-        tenants.add(this);
-      }
-      serveSoon();
-    }
-
-    /** Notes that one of its tasks has left its queue. The other tenants come first now. */
-    private void served() {
-      waiting--;
-      tenants.remove(this);
-      if (--waitingTasks > 0) {
-        tenants.add(this);
-      }
-    }
-
-    private boolean hasRoomFor(Priority priority) {
-      if (priority == Priority.START && team != null && this == team.clients && team.isCrowded()) {
-        return queue(priority).inProgress() < STARTS_BESIDE_A_CROWD * limit.value();
-      }
-      double room = priority.laneShare * limit.value();
-      int parties = Math.max(tenants.size(), tasksInProgress < inProgress.size ? 2 : 1);
-      return tasksInProgress < room / parties || inProgress.size < room;
-    }
-
-    /** If so, it is served again after its rest. */
-    private boolean isResting() {
-      if (team == null || hasTurn || !share.isResting()) {
-        return false;
-      }
-      if (!awaitsRest) {
-        awaitsRest = true;
-        share.afterRest(
-            () -> {
-              awaitsRest = false;
-              hasTurn = true;
-              serveSoon();
-            });
-      }
-      return true;
-    }
-
-    /**
-     * The sleepers' shares come to half of the limit. They shrink while more resumes wait than may
-     * be in progress, so that a crowd waits with its senders, and not between receipt and ack.
-     */
-    private double sharesOfSleepers() {
-      boolean resumesPileUp =
-          queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.forFlows();
-      return resumesPileUp ? 1 / 4.0 : 4;
-    }
-
-    /**
-     * The resumes of workflows that have just begun come only as fast as starts are let in. A small
-     * share would make those of a popular channel queue up, while the lane took more starts.
-     */
-    private double sharesOfAChannel(Priority priority) {
-      return priority == Priority.RESUME && team != null && this == team.clients
-          ? RECENT_SHARES
-          : 1;
-    }
-
-    /** How much one flow may have in progress. The lowest limit lets in one large request. */
-    double roomOf(Priority priority, int flow) {
-      return priority.flowShare
-          * switch (flow) {
-            case Flows.CLIENTS -> Double.POSITIVE_INFINITY;
-            case Flows.LARGE -> limit.value();
-            case Flows.SLEEPERS -> limit.forFlows() * sharesOfSleepers();
-            default -> limit.forFlows() * sharesOfAChannel(priority);
-          };
-    }
-
-    private void started(Priority priority) {
-      served();
-      hasTurn &= !priority.mayRest();
-      if (team != null && (priority.isNewWork() || priority == Priority.RESUME)) {
-        shares.noteUse(share); // A backlog uses the lane long after it has arrived.
-      }
-    }
-
-    private boolean hasAcceptedWorkFromBefore(long millis) {
-      for (var queue : queues) {
-        if (queue.priority.isAcceptedWork() && queue.hasTaskFromBefore(millis)) {
-          return true;
-        }
-      }
-      return false;
-    }
-  }
-
-  /** The tenants of one namespace. */
-  private final class Team {
-    final Share share = new Share(shares, loop);
-    final Tenant clients = new Tenant(share, this);
-    final Tenant children = new Tenant(share, this);
-    final Tenant triggers = new Tenant(share, this);
-    final Tenant sleepers = new Tenant(share, this);
-
-    boolean isCrowded() {
-      return sleepers.waitingTasks > 0
-          && sleepers.hasAcceptedWorkFromBefore(loop.millis() - timings.answerQueueMillis);
-    }
-  }
-
-  private final Loop loop;
-  private final AdmissionTimings timings;
+  final Loop loop;
+  final AdmissionTimings timings;
   private final Budgets budgets;
   private final MemoryBudget memory;
-  private final ConcurrencyLimit limit;
+  final ConcurrencyLimit limit;
   private final Refusals refusals;
-  private final Shares shares;
+  final Shares shares;
   private final Map<Namespace, Team> teams = new HashMap<>();
 
   /** The one that has used the lane last. */
@@ -285,12 +71,12 @@ public final class LaneScheduler {
   private final Tenant controller;
 
   /** The tenants with waiting tasks, in the order of their turns. */
-  private final List<Tenant> tenants = new ArrayList<>();
+  final List<Tenant> tenants = new ArrayList<>();
 
-  private final Task.Line inProgress = new Task.Line();
+  final Task.Line inProgress = new Task.Line();
   private BooleanSupplier isAShardDown = () -> false;
   private long lastLapseAt;
-  private int waiting;
+  int waiting;
   private boolean serving;
   private boolean timerIsSet;
 
@@ -308,8 +94,8 @@ public final class LaneScheduler {
     this.lastLapseAt = loop.millis() - timings.permitMillis;
     this.refusals = new Refusals(lane, loop, monitor);
     this.shares = new Shares(loop);
-    this.common = new Tenant(new Share(shares, loop), null);
-    this.controller = new Tenant(common.share, null);
+    this.common = new Tenant(this, new Share(shares, loop), null);
+    this.controller = new Tenant(this, common.share(), null);
     this.latest = team(Namespace.DEFAULT);
   }
 
@@ -362,6 +148,16 @@ public final class LaneScheduler {
     return party == Party.TRIGGERS ? controller : tenant(namespace, party);
   }
 
+  /** The tenant that runs a workflow. */
+  public Tenant tenant(Namespace namespace, Tenancy tenancy) {
+    if (tenancy.getSleeper()) {
+      return sleepers(namespace);
+    }
+    return tenancy.getTransaction()
+        ? tenantOfRequest(namespace, tenancy.getParty())
+        : tenant(namespace, tenancy.getParty());
+  }
+
   public Share share(Namespace namespace) {
     return team(namespace).share;
   }
@@ -369,7 +165,7 @@ public final class LaneScheduler {
   private Team team(Namespace namespace) {
     var team = teams.get(namespace);
     if (team == null) {
-      team = new Team();
+      team = new Team(this);
       teams.put(namespace, team);
     }
     return team;
@@ -430,6 +226,11 @@ public final class LaneScheduler {
     };
   }
 
+  /** Has the work behind {@link Gate gates} looked at now, since one may have opened. */
+  public void askGatesAgain() {
+    serveSoon();
+  }
+
   /** Runs one slice of long work when the lane has nothing more urgent. It is never refused. */
   public void slice(int flow, Runnable slice) {
     submit(
@@ -482,7 +283,7 @@ public final class LaneScheduler {
     return refusals.isOverloaded();
   }
 
-  private void serveSoon() {
+  void serveSoon() {
     if (!serving && waiting > 0) {
       serving = true;
       loop.soon(() -> serve(loop.micros(), 0));
@@ -602,7 +403,9 @@ public final class LaneScheduler {
     }
     tenant.started(queue.priority);
     try {
-      tenant.share.charge(() -> task.run(task.cost > 1 ? largePermit(task) : permit(task, now)));
+      tenant
+          .share()
+          .charge(() -> task.run(task.cost > 1 ? largePermit(task) : tenant.permit(task, now)));
     } catch (DamagedStoreException damage) {
       // Only the shard whose state is damaged stops. The permit lapses.
       damage.stopMachine();
@@ -630,13 +433,6 @@ public final class LaneScheduler {
             ? queue.startOverdue(now - timings.overdueMillis, share)
             : null;
     return overdue != null ? overdue : queue.start();
-  }
-
-  private Permit permit(Task task, long now) {
-    task.sinceMillis = now;
-    task.flow.queue.tenant.tasksInProgress++;
-    inProgress.add(task);
-    return task;
   }
 
   /** A large request uses room only in its own flow, so a few cannot keep small ones out. */

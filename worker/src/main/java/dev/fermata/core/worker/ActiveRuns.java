@@ -1,5 +1,6 @@
 package dev.fermata.core.worker;
 
+import dev.fermata.core.admission.Gate;
 import dev.fermata.core.admission.Holdings;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.MemoryBudget;
@@ -7,20 +8,18 @@ import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
-import dev.fermata.core.tuple.FairLines;
 import dev.fermata.core.tuple.Namespace;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
- * Charges a worker's runs that are not idle to the node's memory, and queues the workflows for
- * which there is no room. Those are only an id here, and are later loaded from their homes, which
- * bound their number.
+ * Charges a worker's runs that are not idle to the node's memory. A workflow for which there is no
+ * room waits in the lane's scheduler, behind a gate. It is only an id here, and is later loaded
+ * from its home, which bounds their number.
  *
  * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
  * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace stop
@@ -56,24 +55,43 @@ final class ActiveRuns {
     }
   }
 
+  /** A workflow's task in the lane's scheduler, and its place among its siblings' starts. */
+  private record Place(Waiting workflow, Runnable leave, Runnable withdraw) {}
+
+  /** Open while there is room for one more run of a namespace. */
+  private final class Room implements Gate {
+    private final Namespace namespace;
+
+    Room(Namespace namespace) {
+      this.namespace = namespace;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return hasRoom(namespace);
+    }
+
+    @Override
+    public void passed() {}
+  }
+
+  private final Map<Namespace, Room> rooms = new HashMap<>();
   private final MemoryBudget.Account memory;
 
   /** What each run is charged, oldest first. */
   private final IntrusiveList<Run> charges = new IntrusiveList<>();
 
   private final Holdings<Namespace> holdings = new Holdings<>();
-  private final Map<String, Waiting> waiting = new HashMap<>();
 
-  /** Clients, children and triggers get room in turn, and so do the namespaces of each. */
-  private final SequencedMap<Party, FairLines<String>> lines = new LinkedHashMap<>();
-
-  /** A child that waits here holds back the starts of its type, until its task is run. */
-  private final Map<String, Runnable> placesOfChildren = new HashMap<>();
+  /** Oldest first. */
+  private final Map<String, Place> waiting = new LinkedHashMap<>();
 
   private final LaneScheduler scheduler;
+  private final Consumer<Waiting> admitted;
 
-  ActiveRuns(LaneScheduler scheduler) {
+  ActiveRuns(LaneScheduler scheduler, Consumer<Waiting> admitted) {
     this.scheduler = scheduler;
+    this.admitted = admitted;
     memory = scheduler.memory().open(MemoryBudget.Use.ACTIVE_RUNS);
   }
 
@@ -102,6 +120,9 @@ final class ActiveRuns {
     if (run.asActive.remove()) {
       memory.add(-run.asActive.value);
       holdings.add(Namespace.of(run.id), -run.asActive.value);
+      if (hasWaiting()) {
+        scheduler.askGatesAgain();
+      }
     }
   }
 
@@ -151,55 +172,54 @@ final class ActiveRuns {
   /** Whether a workflow that has no run may have one now. */
   boolean admits(String workflow, Tenancy tenancy) {
     var namespace = Namespace.of(workflow);
-    return !linesOf(tenancy).namespaces().contains(namespace) && hasRoom(namespace);
+    return hasRoom(namespace)
+        && (waiting.isEmpty()
+            || !scheduler.tenant(namespace, tenancy).hasWaitingBehind(roomOf(namespace)));
   }
 
-  /** A workflow that waits already keeps its place. */
+  /** A workflow that waits already keeps its place. A child holds back the starts of its type. */
   void enqueue(Waiting workflow) {
     var id = workflow.workflow;
-    if (!waiting.containsKey(id)) {
-      linesOf(workflow.tenancy).add(id);
-      if (workflow.tenancy.getParty() == Party.CHILDREN) {
-        placesOfChildren.put(
-            id, scheduler.holdBackSiblings(Namespace.of(id), workflow.tenancy.getFlowOfSiblings()));
-      }
+    var earlier = waiting.get(id);
+    if (earlier != null) {
+      waiting.put(id, new Place(earlier.workflow.and(workflow), earlier.leave, earlier.withdraw));
+      return;
     }
-    waiting.merge(id, workflow, Waiting::and);
+    var namespace = Namespace.of(id);
+    Runnable leave =
+        workflow.tenancy.getParty() == Party.CHILDREN
+            ? scheduler.holdBackSiblings(namespace, workflow.tenancy.getFlowOfSiblings())
+            : () -> {};
+    var tenant = scheduler.tenant(namespace, workflow.tenancy);
+    waiting.put(
+        id, new Place(workflow, leave, tenant.submitBehind(roomOf(namespace), () -> admit(id))));
+  }
+
+  private void admit(String workflow) {
+    var place = Objects.requireNonNull(waiting.remove(workflow));
+    place.leave.run();
+    admitted.accept(place.workflow);
   }
 
   void dequeue(String workflow) {
-    var removed = waiting.remove(workflow);
-    if (removed != null) {
-      linesOf(removed.tenancy).remove(workflow);
-      Optional.ofNullable(placesOfChildren.remove(workflow)).ifPresent(Runnable::run);
+    var place = waiting.remove(workflow);
+    if (place != null) {
+      place.withdraw.run();
+      place.leave.run();
     }
   }
 
   /** Leaves all that wait to their homes. */
   void dequeueAll() {
-    waiting.keySet().stream().sorted().toList().forEach(this::dequeue);
+    List.copyOf(waiting.keySet()).forEach(this::dequeue);
   }
 
   boolean hasWaiting() {
     return !waiting.isEmpty();
   }
 
-  /** Removes the next namespace's oldest workflow, if there is room for it. */
-  @Nullable Waiting admitNext() {
-    for (var party : lines.entrySet()) {
-      var id = party.getValue().poll(this::hasRoom);
-      if (id != null) {
-        var next = waiting.get(id);
-        lines.putLast(party.getKey(), party.getValue());
-        dequeue(id);
-        return next;
-      }
-    }
-    return null;
-  }
-
-  private FairLines<String> linesOf(Tenancy tenancy) {
-    return lines.computeIfAbsent(tenancy.getParty(), _ -> new FairLines<>(Namespace::of));
+  private Room roomOf(Namespace namespace) {
+    return rooms.computeIfAbsent(namespace, Room::new);
   }
 
   private boolean hasRoom(Namespace namespace) {

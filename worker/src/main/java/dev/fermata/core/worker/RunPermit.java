@@ -102,18 +102,13 @@ final class RunPermit {
   /** A child that waits for the lane holds back the starts of its type, which cannot be refused. */
   private void submit(
       LaneScheduler scheduler, Priority priority, int flow, int bytes, Consumer<Permit> granted) {
-    var party = tenancy.getParty();
-    if (tenancy.getSleeper() && priority == Priority.RESUME) {
-      scheduler.sleepers(namespace).submit(priority, flow, bytes, granted);
-    } else if (party != Party.CHILDREN) {
-      var tenant =
-          tenancy.getTransaction()
-              ? scheduler.tenantOfRequest(namespace, party)
-              : scheduler.tenant(namespace, party);
-      tenant.submit(priority, flow, bytes, granted);
-    } else {
+    if (tenancy.getParty() == Party.CHILDREN) {
       scheduler.submitCausedBy(
           namespace, tenancy.getFlowOfSiblings(), priority, flow, bytes, granted);
+    } else if (tenancy.getSleeper() && priority != Priority.RESUME) {
+      scheduler.tenant(namespace, Party.CLIENTS).submit(priority, flow, bytes, granted);
+    } else {
+      scheduler.tenant(namespace, tenancy).submit(priority, flow, bytes, granted);
     }
   }
 

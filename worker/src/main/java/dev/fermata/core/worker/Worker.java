@@ -59,7 +59,6 @@ public final class Worker {
 
   private final IdleRuns idle;
   private final ActiveRuns active;
-  private boolean admissionIsDue;
   private boolean leaving;
   private boolean retired;
 
@@ -78,7 +77,7 @@ public final class Worker {
     this.loop = loop;
     this.scheduler = scheduler;
     this.idle = new IdleRuns(loop, scheduler.memory(), this::forget);
-    this.active = new ActiveRuns(scheduler);
+    this.active = new ActiveRuns(scheduler, this::admit);
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
     this.programLoader = programLoader;
     this.supervisor = supervisor;
@@ -123,22 +122,10 @@ public final class Worker {
     run.permit.acquire(scheduler, wake, () -> resume(run));
   }
 
-  private void admitSoon() {
-    if (!admissionIsDue && active.hasWaiting()) {
-      admissionIsDue = true;
-      loop.soon(this::admit);
-    }
-  }
-
-  private void admit() {
-    admissionIsDue = false;
-    for (var next = active.admitNext();
-        next != null && !leaving && !retired;
-        next = active.admitNext()) {
-      var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
-      run.memory.expectedBytes = next.bytes();
-      wake(run, next.wake());
-    }
+  private void admit(ActiveRuns.Waiting next) {
+    var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
+    run.memory.expectedBytes = next.bytes();
+    wake(run, next.wake());
   }
 
   /** Charges a run what its last step has added. */
@@ -290,7 +277,7 @@ public final class Worker {
   }
 
   void markIdle(Run run) {
-    leaveActive(run);
+    active.remove(run);
     idle.add(run);
   }
 
@@ -303,16 +290,11 @@ public final class Worker {
     }
   }
 
-  private void leaveActive(Run run) {
-    active.remove(run);
-    admitSoon();
-  }
-
   void forget(Run run) {
     runs.remove(run.id, run);
     run.asUnparked.remove();
     idle.remove(run);
-    leaveActive(run);
+    active.remove(run);
     run.stop();
   }
 
@@ -320,7 +302,6 @@ public final class Worker {
     if (active.isSpent()) {
       makeRoom();
     }
-    admitSoon();
     while (isOlder(unparked, active.isSpent() ? 0 : loop.timings().workflow().parkAfterMillis)) {
       var run = unparked.first().item;
       run.asUnparked.remove();

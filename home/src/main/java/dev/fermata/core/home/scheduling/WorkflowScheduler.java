@@ -1,7 +1,7 @@
 package dev.fermata.core.home.scheduling;
 
-import static dev.fermata.core.home.scheduling.DeferredWorkflows.GATHERING;
-import static dev.fermata.core.home.scheduling.DeferredWorkflows.TO_RUN;
+import static dev.fermata.core.home.scheduling.Backlog.GATHERING;
+import static dev.fermata.core.home.scheduling.Backlog.TO_RUN;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
@@ -38,9 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Assigns runnable workflows to workers, and wakes them. A parked workflow has no entry here.
  * Assigning a workflow to a second worker is always safe, since only one of the two can append.
  *
- * <p>A large workflow is woken only when there is memory for its history. Until then it is one of
- * the {@link DeferredWorkflows}, as is one whose attempt to commit has found no room. When there is
- * no room even for its entry, a workflow is left to the {@link Overflow}.
+ * <p>A workflow for which there is no room yet, to run or to commit, waits in the {@link Backlog}.
  */
 public final class WorkflowScheduler implements LeaderTask {
 
@@ -62,12 +60,7 @@ public final class WorkflowScheduler implements LeaderTask {
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
   private final BooleanSupplier isAShardMissing;
-  private final Gathering gathering;
-  private final DeferredWorkflows deferred;
-  private final IntPredicate hasRoomToCommit;
-
-  private final Overflow overflow;
-  private final Consumer<String> watchAgain;
+  private final Backlog backlog;
 
   private long readBytes;
 
@@ -88,13 +81,10 @@ public final class WorkflowScheduler implements LeaderTask {
       BooleanSupplier isBehindOnAnswers,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
-    this.watchAgain = watchAgain;
     this.isAShardMissing = isAShardMissing;
-    this.gathering = new Gathering(isBehindOnAnswers);
     this.assignments = new Assignments(budget);
-    this.deferred = new DeferredWorkflows(budget, assignments::count);
-    this.overflow = new Overflow(workflows, budget.backlogOnDisk());
-    this.hasRoomToCommit = hasRoomToCommit;
+    this.backlog =
+        new Backlog(workflows, assignments, budget, isBehindOnAnswers, hasRoomToCommit, watchAgain);
     this.workflows = workflows;
     this.workerPool = workerPool;
     this.pinger = pinger;
@@ -157,7 +147,7 @@ public final class WorkflowScheduler implements LeaderTask {
   public void deferCommit(Append append, int shard) {
     var id = append.getWorkflow();
     var assignment = assignments.get(id);
-    if (assignment != null && assignment.readAgain && deferred.isOverdrawn()) {
+    if (assignment != null && assignment.readAgain && backlog.isOverdrawn()) {
       // If it were left out, its watch would fire again at once. So it waits for its reminder.
       assignments.charge(assignment, 0);
       tellToDrop(append.getWorker().getNode(), id);
@@ -165,9 +155,8 @@ public final class WorkflowScheduler implements LeaderTask {
     }
     var old = assignments.remove(id);
     if (old != null) {
-      defer(
-          new DeferredWorkflows.Entry(
-              id, old.type, shard, append.getSerializedSize(), old.readAgain));
+      backlog.add(
+          new Backlog.Entry(id, old.type, shard, append.getSerializedSize(), old.readAgain));
     }
     if (mayBeLeftOut(id)) {
       // Its worker would otherwise load it again at once, and come back here.
@@ -192,29 +181,17 @@ public final class WorkflowScheduler implements LeaderTask {
 
   /** Whether the workflow is better left asleep, even with so many more answers. */
   public boolean mayGather(WorkflowState workflow, int arriving) {
-    return gathering.pays(workflow, arriving)
-        && !isAssigned(workflow.id())
-        && !deferred.isHalfFull();
+    return backlog.letsGather(workflow, arriving);
   }
 
   /** Whether waking the workflow needs memory that it cannot have yet. */
   public boolean mustWait(WorkflowState workflow) {
-    return (!hasRoom(TO_RUN) || deferred.hasWaiting(TO_RUN))
-        && !assignments.has(workflow.id())
-        && largeBytes(workflow) > 0;
+    return backlog.holdsLargeOnes() && !assignments.has(workflow.id()) && largeBytes(workflow) > 0;
   }
 
-  /**
-   * Whether the backlog is full, and has too many of this type. While a shard is missing, the far
-   * larger bound on disk applies: only running a workflow shows whether it needs that shard.
-   */
+  /** Whether the backlog has too many of this start's type. */
   boolean isFullOf(Start start) {
-    var type = StartGates.typeOf(start);
-    return overflow.isFullOf(type)
-        || (isBacklogged()
-            && !hasReserve(type)
-            && !assignments.isBelowItsPart(Namespace.of(type))
-            && !isInOutage());
+    return backlog.isFullOf(StartGates.typeOf(start), this::isInOutage);
   }
 
   private boolean isInOutage() {
@@ -227,20 +204,9 @@ public final class WorkflowScheduler implements LeaderTask {
     if (!assignments.hasRoom(false) && isInOutage()) {
       var oldest = assignments.all().firstEntry();
       assignments.remove(oldest.getKey());
-      leaveOut(oldest.getKey(), oldest.getValue().readAgain);
+      backlog.leaveOut(oldest.getKey(), oldest.getValue().readAgain);
       tellToDrop(oldest.getValue().worker, oldest.getKey());
     }
-  }
-
-  /**
-   * Each type may have a few entries in a full backlog, so that one which is stuck stops no other.
-   */
-  private boolean hasReserve(String type) {
-    return assignments.hasReserve(type) && !deferred.isExhausted();
-  }
-
-  private boolean isBacklogged() {
-    return deferred.isFull() || assignments.isFull();
   }
 
   /** Whether there is no room to assign one more workflow. If so, stuck ones soon give way. */
@@ -251,7 +217,7 @@ public final class WorkflowScheduler implements LeaderTask {
 
   @Override
   public void close() {
-    deferred.close();
+    backlog.close();
     assignments.close();
   }
 
@@ -259,12 +225,12 @@ public final class WorkflowScheduler implements LeaderTask {
     if (!assignments.hasRoom(readAgain)
         && !hasEntry(workflow.id())
         && !assignments.isBelowItsPart(Namespace.of(workflow.id()))) {
-      leaveOut(workflow.id(), readAgain);
+      backlog.leaveOut(workflow.id(), readAgain);
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);
     } else if (!readAgain && mayGather(workflow, 0)) {
-      defer(
-          new DeferredWorkflows.Entry(
+      backlog.add(
+          new Backlog.Entry(
               workflow.id(), StartGates.typeOf(workflow.start()), GATHERING, 0, false));
     } else {
       wake(workflow, readAgain);
@@ -273,36 +239,12 @@ public final class WorkflowScheduler implements LeaderTask {
 
   private void deferRun(WorkflowState workflow, boolean readAgain) {
     var type = StartGates.typeOf(workflow.start());
-    defer(
-        new DeferredWorkflows.Entry(workflow.id(), type, TO_RUN, largeBytes(workflow), readAgain));
-  }
-
-  /** A type whose starts are still let in is kept, since it must be counted to be refused. */
-  private void defer(DeferredWorkflows.Entry entry) {
-    if (deferred.isOverdrawn()
-        && !deferred.contains(entry.workflow())
-        && !hasReserve(entry.type())) {
-      var loser = deferred.displace(entry);
-      leaveOut(loser.workflow(), loser.readAgain());
-    } else {
-      deferred.add(entry);
-    }
-  }
-
-  /** Keeps nothing of a workflow. A watch that had fired is sent again, and so fires again. */
-  private void leaveOut(String id, boolean readAgain) {
-    var workflow = workflows.find(id);
-    if (workflow != null) {
-      overflow.add(workflow);
-    }
-    if (readAgain) {
-      watchAgain.accept(id);
-    }
+    backlog.add(new Backlog.Entry(workflow.id(), type, TO_RUN, largeBytes(workflow), readAgain));
   }
 
   /** Whether a workflow may lack an entry only for want of room. */
   private boolean mayBeLeftOut(String id) {
-    return (watchesWait || !overflow.isEmpty()) && !hasEntry(id);
+    return (watchesWait || backlog.hasLeftOut()) && !hasEntry(id);
   }
 
   /**
@@ -317,14 +259,14 @@ public final class WorkflowScheduler implements LeaderTask {
   }
 
   private boolean hasEntry(String id) {
-    return assignments.has(id) || deferred.contains(id);
+    return assignments.has(id) || backlog.isInLine(id);
   }
 
   /** Takes in a workflow that may have been left out, and returns whether more may follow now. */
   private boolean takeIn(String id) {
     var workflow = hasEntry(id) ? null : read(id);
     if (workflow != null && workflow.isRunnable()) {
-      overflow.visited(workflow);
+      backlog.visited(workflow);
       wakeOrDefer(workflow, false);
     }
     return assignments.hasRoom(false) && readBytes < MAX_READ_BYTES;
@@ -355,14 +297,6 @@ public final class WorkflowScheduler implements LeaderTask {
   private static long largeBytes(WorkflowState workflow) {
     int bytes = Math.clamp(workflow.historyBytes(), 0, Integer.MAX_VALUE);
     return Flows.isLarge(bytes) ? bytes : 0;
-  }
-
-  private boolean hasRoom(int queue) {
-    return switch (queue) {
-      case TO_RUN -> assignments.hasRoomForALargeOne();
-      case GATHERING -> hasRoom(TO_RUN) && gathering.releasesOne();
-      default -> hasRoomToCommit.test(queue);
-    };
   }
 
   public int size() {
@@ -403,16 +337,15 @@ public final class WorkflowScheduler implements LeaderTask {
   @Override
   public void tick() {
     workerPool.tick();
-    gathering.tick();
     inOutage = false;
-    deferred.release(this::hasRoom, entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
+    backlog.release(entry -> wakeIfNeeded(entry.workflow(), entry.readAgain()));
     readBytes = 0;
     boolean remind = ++ticks % loop.timings().workflow().remindSweepTicks == 0;
     if (remind) {
-      overflow.allowPass();
+      backlog.allowPass();
     }
     if (assignments.hasRoom(false)) {
-      overflow.visitSome(!overflow.isEmpty() && isInOutage(), this::takeIn);
+      backlog.visitSome(this::isInOutage, this::takeIn);
     }
     var suspected = new HashSet<String>();
     workers.forEach(
@@ -459,8 +392,8 @@ public final class WorkflowScheduler implements LeaderTask {
     boolean isLongStuck = old.timeoutMillis >= loop.timings().workflow().maxRemindMillis;
     if (workflow != null && workflow.hasEnded()) {
       unassign(workflow);
-    } else if ((watchesWait || !overflow.isEmpty()) && assignments.isMemorySpent()) {
-      leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
+    } else if ((watchesWait || backlog.hasLeftOut()) && assignments.isMemorySpent()) {
+      backlog.leaveOut(id, old.readAgain); // It is stuck, so those that were left out get a turn.
     } else if (workflow != null && isLongStuck && mustWait(workflow)) {
       deferRun(workflow, old.readAgain);
     } else {
@@ -491,7 +424,7 @@ public final class WorkflowScheduler implements LeaderTask {
               StartGates.typeOf(start),
               loop.timings().workflow().remindAfterMillis);
       assignment.revision = revision;
-      assignments.setReadAgain(assignment, deferred.remove(id));
+      assignments.setReadAgain(assignment, backlog.remove(id));
       assignment.activeAt = loop.millis();
       assignments.add(id, assignment);
       workers.computeIfAbsent(assignment.worker, pinger::lostLinks);
@@ -527,7 +460,7 @@ public final class WorkflowScheduler implements LeaderTask {
 
   /** Tells the workflow's worker to drop it. */
   public void unassign(WorkflowState workflow) {
-    deferred.remove(workflow.id());
+    backlog.remove(workflow.id());
     var assignment = assignments.remove(workflow.id());
     var worker = assignment == null ? workerPool.workerFor(workflow.id()) : assignment.worker;
     tellToDrop(worker, workflow.id());

@@ -1,0 +1,248 @@
+package dev.fermata.core.admission;
+
+import dev.fermata.core.port.Loop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One party's queues in one namespace. Each tenant with waiting work may have an equal part of the
+ * limit, whatever the others have in progress, and its backlog holds back only its own new work.
+ */
+public final class Tenant {
+  /**
+   * While sleepers' work waits, starts have this part of the limit. So ordinary trade goes on
+   * beside a crowd, and a flood still gives way to the work that it has caused.
+   */
+  private static final double STARTS_BESIDE_A_CROWD = 1 / 8.0;
+
+  /** One channel's recent workflows may so have a quarter of the room for resumes. */
+  private static final int RECENT_SHARES = 8;
+
+  final List<FairQueue> queues =
+      Stream.of(Priority.values()).map(priority -> new FairQueue(this, priority)).toList();
+
+  private final LaneScheduler lane;
+  private final Loop loop;
+  private final ConcurrencyLimit limit;
+
+  private int waitingTasks;
+  private int tasksInProgress;
+
+  private boolean awaitsRest;
+
+  /** After a rest it gets one task, even if its namespace's runs have used the time again. */
+  private boolean hasTurn;
+
+  private final Share share;
+
+  /** Null if it belongs to no namespace. */
+  final @Nullable Team team;
+
+  Tenant(LaneScheduler lane, Share share, @Nullable Team team) {
+    this.lane = lane;
+    this.loop = lane.loop;
+    this.limit = lane.limit;
+    this.share = share;
+    this.team = team;
+  }
+
+  public Share share() {
+    return share;
+  }
+
+  /** Queues work that is never refused. Whoever submits it must bound how much there is. */
+  public void submit(Priority priority, int flow, int bytes, Consumer<Permit> work) {
+    add(new Task(queue(priority).flow(flow), bytes, loop.millis(), 0, work, null));
+  }
+
+  /**
+   * Queues work that may be refused under overload.
+   *
+   * @param timeoutMillis how much longer the sender waits. With 0 there is no limit, and the work
+   *     is never refused
+   * @param bytes the size of the request
+   * @param refused is called in place of the work, perhaps before this returns
+   */
+  public void submit(
+      Priority priority,
+      int flow,
+      long timeoutMillis,
+      int bytes,
+      Consumer<Permit> work,
+      Consumer<Cause> refused) {
+    // Large requests leave half of the queue to the small ones.
+    long maxBytes =
+        flow == Flows.LARGE ? lane.budgets().queueBytes() / 2 : lane.budgets().queueBytes();
+    if (timeoutMillis <= 0) {
+      submit(priority, flow, bytes, work);
+    } else if (!refusesAsFull(priority, maxBytes, refused)) {
+      long now = loop.millis();
+      add(new Task(queue(priority).flow(flow), bytes, now, now + timeoutMillis, work, refused));
+    }
+  }
+
+  /** Queues a client's small start in the same way. The starts of each gate are one flow. */
+  public void submitStart(
+      Gate gate, long timeoutMillis, int bytes, Consumer<Permit> work, Consumer<Cause> refused) {
+    if (!refusesAsFull(Priority.START, lane.budgets().queueBytes(), refused)) {
+      long now = loop.millis();
+      var flow = queue(Priority.START).flow(gate);
+      add(new Task(flow, bytes, now, now + timeoutMillis, work, refused));
+    }
+  }
+
+  /**
+   * Queues accepted work that first needs something which the lane cannot see, such as memory. It
+   * is never refused, and holds back no start however long it waits.
+   *
+   * @return a task that withdraws it, and that may only be run while it waits
+   */
+  public Runnable submitBehind(Gate gate, Runnable work) {
+    var queue = queue(Priority.START);
+    Consumer<Permit> begin =
+        permit -> {
+          permit.release();
+          work.run();
+        };
+    var task = new Task(queue.flow(gate), 0, loop.millis(), 0, begin, null);
+    add(task);
+    return () -> {
+      queue.remove(task);
+      served();
+    };
+  }
+
+  public boolean hasWaitingBehind(Gate gate) {
+    return queue(Priority.START).oldestIn(gate) != null;
+  }
+
+  private boolean refusesAsFull(Priority priority, long maxBytes, Consumer<Cause> refused) {
+    if (queue(priority).refusableBytes() < maxBytes) {
+      return false;
+    }
+    lane.countRefusal(priority, Cause.QUEUE_FULL);
+    refused.accept(Cause.QUEUE_FULL);
+    return true;
+  }
+
+  /** Whether so many starts wait that sending more would only make them wait longer. */
+  public boolean hasEnoughStarts(Gate gate) {
+    var oldest = queue(Priority.START).oldestIn(gate);
+    return oldest != null && loop.millis() - oldest.sinceMillis > lane.timings.startQueueMillis;
+  }
+
+  /** Counts a task as in progress, until it is released or lapses. */
+  Permit permit(Task task, long now) {
+    task.sinceMillis = now;
+    tasksInProgress++;
+    lane.inProgress.add(task);
+    return task;
+  }
+
+  void release(Task task) {
+    if (lane.inProgress.remove(task)) {
+      tasksInProgress--;
+      task.flow.finished(1);
+      lane.serveSoon();
+    }
+  }
+
+  FairQueue queue(Priority priority) {
+    return queues.get(priority.ordinal());
+  }
+
+  private void add(Task task) {
+    task.flow.queue.add(task);
+    lane.waiting++;
+    if (waitingTasks++ == 0) {
+      lane.tenants.add(this);
+    }
+    lane.serveSoon();
+  }
+
+  /** Notes that one of its tasks has left its queue. The other tenants come first now. */
+  void served() {
+    lane.waiting--;
+    lane.tenants.remove(this);
+    if (--waitingTasks > 0) {
+      lane.tenants.add(this);
+    }
+  }
+
+  boolean hasRoomFor(Priority priority) {
+    if (priority == Priority.START && team != null && this == team.clients && team.isCrowded()) {
+      return queue(priority).inProgress() < STARTS_BESIDE_A_CROWD * limit.value();
+    }
+    double room = priority.laneShare * limit.value();
+    int parties = Math.max(lane.tenants.size(), tasksInProgress < lane.inProgress.size ? 2 : 1);
+    return tasksInProgress < room / parties || lane.inProgress.size < room;
+  }
+
+  /** If so, it is served again after its rest. */
+  boolean isResting() {
+    if (team == null || hasTurn || !share.isResting()) {
+      return false;
+    }
+    if (!awaitsRest) {
+      awaitsRest = true;
+      share.afterRest(
+          () -> {
+            awaitsRest = false;
+            hasTurn = true;
+            lane.serveSoon();
+          });
+    }
+    return true;
+  }
+
+  /**
+   * The sleepers' shares come to half of the limit. They shrink while more resumes wait than may be
+   * in progress, so that a crowd waits with its senders, and not between receipt and ack.
+   */
+  private double sharesOfSleepers() {
+    boolean resumesPileUp =
+        queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.forFlows();
+    return resumesPileUp ? 1 / 4.0 : 4;
+  }
+
+  /**
+   * The resumes of workflows that have just begun come only as fast as starts are let in. A small
+   * share would make those of a popular channel queue up, while the lane took more starts.
+   */
+  private double sharesOfAChannel(Priority priority) {
+    return priority == Priority.RESUME && team != null && this == team.clients ? RECENT_SHARES : 1;
+  }
+
+  /** How much one flow may have in progress. The lowest limit lets in one large request. */
+  double roomOf(Priority priority, int flow) {
+    return priority.flowShare
+        * switch (flow) {
+          case Flows.CLIENTS -> Double.POSITIVE_INFINITY;
+          case Flows.LARGE -> limit.value();
+          case Flows.SLEEPERS -> limit.forFlows() * sharesOfSleepers();
+          default -> limit.forFlows() * sharesOfAChannel(priority);
+        };
+  }
+
+  void started(Priority priority) {
+    served();
+    hasTurn &= !priority.mayRest();
+    if (team != null && (priority.isNewWork() || priority == Priority.RESUME)) {
+      lane.shares.noteUse(share); // A backlog uses the lane long after it has arrived.
+    }
+  }
+
+  boolean hasAcceptedWorkFromBefore(long millis) {
+    if (waitingTasks == 0) {
+      return false;
+    }
+    for (var queue : queues) {
+      if (queue.priority.isAcceptedWork() && queue.hasTaskFromBefore(millis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
