@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /** Each story has a range of seeds to itself, so a seed alone repeats any run. */
 public enum Story {
   SUCCESSION(Succession::new),
-  TRIGGER_DUTIES(TriggerDuties::new);
+  TRIGGER_DUTIES(TriggerDuties::new),
+  POSTED_FLOOD(PostedFlood::new);
 
   private static final long RANGE = 1_000_000_000_000L;
 

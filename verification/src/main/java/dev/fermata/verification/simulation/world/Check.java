@@ -59,6 +59,8 @@ public enum Check {
   RESERVATIONS,
   /** No task, stored value, message or queue is larger than its bound. */
   BOUNDS,
+  /** No workflow that was accepted aborts for want of capacity. */
+  ACCEPTED_WORK,
   /** Soon after a stall, latency is normal again and nothing is refused. */
   RECOVERS,
   /** Once the faults are over, all that was asked gets done. */
