@@ -53,7 +53,7 @@ final class SenderQueue {
   private static final int ROUND_TRIPS_TO_DOUBLE = 12;
 
   /** The same after a trial has found no queue. The starts that it held back must catch up. */
-  private static final int ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL = 3;
+  private static final int ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL = 2;
 
   private static final int DOUBLINGS_TO_END = 3;
 
