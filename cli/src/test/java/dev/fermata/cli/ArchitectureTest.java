@@ -49,7 +49,7 @@ class ArchitectureTest {
     "http,          ''",
     "node,          continuations core triggers lane replication warmup http",
     "client,        api values",
-    "testkit,       api continuations core lane memory",
+    "testkit,       api continuations core triggers lane memory",
     "examples,      api",
     "mirror,        client",
     "stubs,         http client",

@@ -21,6 +21,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.ChannelUse.Right;
+import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
@@ -32,6 +33,7 @@ import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.memory.SoloCluster;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -198,6 +200,9 @@ public final class TestCluster {
       Operation<Q, A> operation, Class<Q> request) {
     var stub = new Stub<Q, A>(operation.name(), request, cluster, time);
     services.add(operation, stub);
+    if (time.triggers().isInUse()) {
+      deploy(); // A trigger may start the next workflow.
+    }
     return stub;
   }
 
@@ -217,6 +222,56 @@ public final class TestCluster {
                 .clientService()
                 .start(namespace.stored(id), namespace.stored(type), input, "", then));
     return find(id);
+  }
+
+  /** Starts a workflow at each time of a cron expression, in UTC. */
+  public Trigger schedule(String name, String type, String cron, Record input) {
+    return defineTrigger(
+        name, Map.of("kind", "schedule", "type", type, "cron", cron, "input", input));
+  }
+
+  /** Starts a workflow for each tuple on these channels, which takes it. */
+  public Trigger consume(String name, String type, Channels<?> channels) {
+    return defineTrigger(
+        name,
+        Map.of(
+            "kind",
+            "consumer",
+            "type",
+            type,
+            "channel",
+            channels.name(),
+            "namespace",
+            ownerOf(channels.at("")).name()));
+  }
+
+  /** Takes each tuple on these channels once the time in that field has passed. */
+  public Trigger expire(String name, Channels<?> channels, String field) {
+    return defineTrigger(
+        name,
+        Map.of(
+            "kind",
+            "expiry",
+            "field",
+            field,
+            "channel",
+            channels.name(),
+            "namespace",
+            ownerOf(channels.at("")).name()));
+  }
+
+  /**
+   * Creates or changes a trigger with any options, as the client's {@code defineTrigger} does.
+   * Throws an {@link AssertionError} if it is refused.
+   *
+   * @param spec a map or a record with the fields of {@code TriggerSpec} in the OpenAPI file
+   */
+  public Trigger defineTrigger(String name, Object spec) {
+    deploy();
+    time.triggers().begin();
+    var trigger = new Trigger(name, namespace, cluster, time, this::find);
+    trigger.define(Json.parse(json(spec)));
+    return trigger;
   }
 
   /** A workflow by its id, such as one that another has started. */
@@ -323,7 +378,12 @@ public final class TestCluster {
 
   /** Lets time pass, which takes next to none. */
   public void skip(Duration duration) {
-    time.passUntil(() -> false, duration);
+    time.skip(duration);
+  }
+
+  /** The cluster's time, which workflows and triggers go by. */
+  public Instant now() {
+    return Instant.ofEpochMilli(cluster.node().loops().getFirst().wallMillis());
   }
 
   /** Gives every shard a new leader, which knows only what was durable. */

@@ -1,8 +1,10 @@
 package dev.fermata.triggers;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Patterns;
 import dev.fermata.triggers.TimeField.Form;
 import java.time.Duration;
 import java.time.Instant;
@@ -118,6 +120,12 @@ final class Expiry implements TriggerSpec {
 
   private static long shrunk(long whole, int conflicts) {
     return Math.max(1, whole >> Math.min(conflicts, Long.SIZE - 1));
+  }
+
+  boolean hasExpired(ByteString tuple, long atMillis) {
+    return field.upTo(Instant.ofEpochMilli(atMillis).minus(after)).stream()
+        .filter(form -> form.doubt() == null)
+        .anyMatch(form -> Patterns.matches(queryOf(form).getPattern(), tuple));
   }
 
   private Query queryOf(Form form) {

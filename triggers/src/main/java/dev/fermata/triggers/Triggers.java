@@ -389,6 +389,16 @@ public final class Triggers {
     TriggerListing.read(session(then), json -> then.accept(new Outcome.Done<>(json)));
   }
 
+  /**
+   * The first time after the given one at which a trigger of any namespace acts if no tuple
+   * changes, or {@link Long#MAX_VALUE}. It is for virtual time: see {@link Agenda}.
+   */
+  public void firstActAfter(long millis, Consumer<Outcome<Long>> then) {
+    Consumer<String> failed = why -> then.accept(new Outcome.Unknown<>(why));
+    var session = new Session(client, loop, namespace, failed);
+    Agenda.firstAfter(millis, session, next -> then.accept(new Outcome.Done<>(next)));
+  }
+
   private void edit(TriggerFence fence, Consumer<Outcome<Json>> then, Edit edit) {
     var session = session(then);
     Runnable read = () -> edit(session, fence.name(), edit);
