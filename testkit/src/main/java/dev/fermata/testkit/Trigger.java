@@ -5,6 +5,7 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.memory.SoloCluster;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -89,11 +90,17 @@ public final class Trigger {
   private Json shown(String field) {
     time.settle();
     Json listing = cluster.done(triggers::list);
-    return ((Json.Items) listing.at(List.of("triggers")))
-        .items().stream()
-            .filter(it -> it.at(List.of("name")).equals(new Json.Text(name)))
-            .findFirst()
-            .orElseThrow(() -> new AssertionError("The trigger '" + name + "' has been deleted."))
-            .at(List.of(field));
+    var trigger =
+        ((Json.Items) field(listing, "triggers"))
+            .items().stream()
+                .filter(it -> field(it, "name").equals(new Json.Text(name)))
+                .findFirst()
+                .orElseThrow(
+                    () -> new AssertionError("The trigger '" + name + "' has been deleted."));
+    return field(trigger, field);
+  }
+
+  private static Json field(Json object, String name) {
+    return Objects.requireNonNullElse(object.at(List.of(name)), Json.Literal.NULL);
   }
 }
