@@ -59,6 +59,28 @@ public interface Flow {
   <T extends Record> Reserved<T> reserve(Pattern<T> pattern, long copies, Duration duration);
 
   /**
+   * Changes a reservation to so many copies, and keeps its deadline. A cut is always granted: it
+   * gives back the last copies, frees them at once, and no longer needs them to exist. A rise takes
+   * further free copies of the same pattern. If there are too few it is {@code CONTESTED}, and the
+   * reservation stays as it was.
+   *
+   * @param reserved any granted result of that reservation. The calling branch must have made it,
+   *     or joined the branch that did
+   */
+  @Waits
+  <T extends Record> Reserved<T> resize(Reserved<T> reserved, long copies);
+
+  /**
+   * Keeps a reservation's copies for the duration, from now on. That is always granted before its
+   * time is up. Later it is {@code CONTESTED} if others have reserved the copies, and they then
+   * stay a plain take.
+   *
+   * @param reserved as for {@link #resize}
+   */
+  @Waits
+  <T extends Record> Reserved<T> renew(Reserved<T> reserved, Duration duration);
+
+  /**
    * Takes all tuples that match now, which may be none. Any change to them before the commit is a
    * conflict.
    */

@@ -3,7 +3,7 @@ package dev.fermata.api;
 import java.util.List;
 
 /**
- * What came of {@link Flow#reserve}.
+ * What came of {@link Flow#reserve}, {@link Flow#resize} or {@link Flow#renew}.
  *
  * @param <T> the type of the channel's tuples
  * @param outcome whether the copies were reserved, or why not
@@ -16,7 +16,10 @@ public record Reserved<T extends Record>(Outcome outcome, List<Copies<T>> tuples
     GRANTED,
     /** Too few copies exist. As after a failed {@code tryTake}, that is still so at the commit. */
     TOO_FEW,
-    /** Others had reserved too many of the copies. They may give them up at any moment. */
+    /**
+     * Others had reserved too many of the copies. They may give them up at any moment. A refused
+     * change is also this, whatever its reason, so that new stock does not rewind the workflow.
+     */
     CONTESTED
   }
 

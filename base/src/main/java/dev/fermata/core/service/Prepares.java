@@ -22,6 +22,7 @@ public final class Prepares {
     return PrepareFacts.newBuilder()
         .setGroup(prepare.getService() + " " + prepare.getOperation())
         .setAtCommit(prepare.getPrepares().getAtCommit())
+        .setReplacesIn(prepare.getPrepares().getReplacesIn())
         .build();
   }
 

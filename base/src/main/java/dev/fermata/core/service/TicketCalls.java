@@ -9,9 +9,11 @@ import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Namespace;
 import java.math.BigDecimal;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls by which a workflow gets and ends its tickets. They are prepares, whose service is the
@@ -22,6 +24,7 @@ public final class TicketCalls {
   public static final String SERVICE = "(space)";
 
   private static final String ADD_UP = "add-up";
+  private static final String FREE = "free";
 
   private TicketCalls() {}
 
@@ -33,10 +36,41 @@ public final class TicketCalls {
    * Returns all of the prepare but its key.
    *
    * @param branch the path of the branch that makes it
+   * @param endsWith the ticket whose deadline it gets while that is live, or empty
    */
   public static Intent.Builder prepare(
-      ChannelId channel, List<Row> rows, long millis, long branch) {
+      ChannelId channel, List<Row> rows, long millis, long branch, ByteString endsWith) {
     var request = new TreeMap<String, Json>();
+    if (!endsWith.isEmpty()) {
+      request.put("endsWith", hex(endsWith));
+    }
+    return prepare(channel, rows, millis, branch, request);
+  }
+
+  /**
+   * Returns the prepare that renews a ticket. It names that one, so that a run which renews another
+   * does not get the yes, and the deadline, of an earlier run.
+   */
+  public static Intent.Builder renew(
+      ChannelId channel, List<Row> rows, long millis, long branch, ByteString ticket) {
+    var request = new TreeMap<String, Json>();
+    request.put("renews", hex(ticket));
+    return prepare(channel, rows, millis, branch, request);
+  }
+
+  /** Returns the question that ends a ticket, for a branch that must know when it has ended. */
+  public static Intent.Builder free(ChannelId channel, ByteString ticket) {
+    var request = new TreeMap<String, Json>();
+    request.put("ticket", hex(ticket));
+    return call(FREE, channel, List.of(), request);
+  }
+
+  private static Intent.Builder prepare(
+      ChannelId channel,
+      List<Row> rows,
+      long millis,
+      long branch,
+      SortedMap<String, Json> request) {
     // After a rewind an equal request is the same call. Another branch could take it, and drop it.
     request.put("branch", new Json.Text(Long.toHexString(branch)));
     request.put("millis", number(millis));
@@ -89,7 +123,10 @@ public final class TicketCalls {
             ? Namespace.named(text)
             : Namespace.DEFAULT;
     id.getChannelBuilder().setName(owner.stored(name)).setKey(key);
-    if (call.getEnds() == Intent.Ends.NOTHING) {
+    if (call.getOperation().equals(FREE)) {
+      id.setCall(bytes(fields.get("ticket")));
+    } else if (call.getEnds() == Intent.Ends.NOTHING) {
+      request.setEndsWith(bytes(fields.get("endsWith")));
       request.setMillis(number(fields.getOrDefault("millis", number(0))));
       tuples.forEach(
           (tuple, count) ->
@@ -99,6 +136,14 @@ public final class TicketCalls {
                   .setCount(number(count)));
     }
     return request.build();
+  }
+
+  private static Json hex(ByteString key) {
+    return new Json.Text(HexFormat.of().formatHex(key.toByteArray()));
+  }
+
+  private static ByteString bytes(@Nullable Json hex) {
+    return hex instanceof Json.Text(var text) ? ByteString.fromHex(text) : ByteString.EMPTY;
   }
 
   private static long number(Json value) {

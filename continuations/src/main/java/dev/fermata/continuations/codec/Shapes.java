@@ -15,6 +15,7 @@ import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Entry;
 import java.lang.reflect.Method;
 import java.nio.charset.Charset;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -167,6 +168,9 @@ final class Shapes {
     }
     if (EnumSet.class.isAssignableFrom(type)) {
       return of(EnumSet.class);
+    }
+    if (isHosts(type) && type.getSuperclass() == AbstractList.class) {
+      return ObjectShapes.ofFields(type, false); // A list cannot well be a record.
     }
     return type.isRecord() && !isJdk(type)
         ? ObjectShapes.ofRecord(type)

@@ -456,6 +456,10 @@ public final class BranchScheduler {
     }
     interpreter.pasts().matched(branch, matching, finding);
 
+    var lot =
+        matching.form() == Wait.Form.RESERVED
+            ? interpreter.reservations().addToLot(branch, matching, finding)
+            : null;
     if (matching.hasExpired() || finding.getOverlooks()) {
       channels.applyAfterTimeout(finding, matching.wants(), branch, number, confirmed);
     } else {
@@ -468,7 +472,10 @@ public final class BranchScheduler {
     }
     Budget.TUPLE_BYTES.check(channels.sizeBytes(), branch);
     interpreter.run(
-        branch, Replies.to(matching, finding, interpreter.mailroom(), branch.location()));
+        branch,
+        lot == null
+            ? Replies.to(matching, finding, interpreter.mailroom(), branch.location())
+            : interpreter.reservations().changes().replyTo(branch, matching, lot, finding));
   }
 
   /**
@@ -544,6 +551,11 @@ public final class BranchScheduler {
     long event = journal.position();
     journal.record(branch, Objects.requireNonNull(branch.waitingFor), NO_DETAILS);
     queues.remove(branch);
+    var changes = interpreter.reservations().changes();
+    if (changes.isMadeBy(branch)) {
+      changes.answered(branch, call, answer, event);
+      return;
+    }
     var read = interpreter.reservations().answered(branch, call, answer, event);
     if (read != null) {
       give(branch, read.take(), read.finding(), read.event(), true);

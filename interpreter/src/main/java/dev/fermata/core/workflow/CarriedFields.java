@@ -101,6 +101,19 @@ final class CarriedFields {
     }
   }
 
+  /** Forgets the take of copies that a reservation has been cut by. */
+  void cut(int branch, Wait.Matching take, ByteString tuple, long copies) {
+    var record = recordOf(take, 0);
+    if (hasHeldAny() && UnknownFields.areIn(tuple, record)) {
+      var channel = take.wants().getFirst().channel();
+      var place = Note.HELD.about(record, channel, UnknownFields.without(tuple, record));
+      long held = channels.firstNotes(place, Integer.MAX_VALUE).getOrDefault(tuple, 0L);
+      if (held > 0) {
+        channels.note(branch, place, tuple, -Math.min(held, copies));
+      }
+    }
+  }
+
   /** Throws {@link Stop} if a match may be waiting for a field that a staged tuple still lacks. */
   void blocked(Wait.Matching matching) {
     for (int i = 0; i < matching.asked().size(); i++) {

@@ -53,6 +53,7 @@ public final class Checkpoints implements HostObjects {
             interpreter.save(),
             interpreter.reporter().save(),
             interpreter.reservations().save(),
+            interpreter.reservations().changes().save(),
             interpreter.saveBookkeeping());
     var code = interpreter.program().code();
     var state = interpreter.receipts().during(() -> code.save(whole, new Checkpoints(interpreter)));
@@ -76,6 +77,8 @@ public final class Checkpoints implements HostObjects {
         blank.reporter().restore(report);
       } else if (part instanceof Reservations.Saved reservations) {
         blank.reservations().restore(reservations);
+      } else if (part instanceof ReservationChanges.Saved changes) {
+        blank.reservations().changes().restore(changes);
       }
     }
     if (!(parts.getLast() instanceof Interpreter.Bookkeeping books)) {

@@ -20,7 +20,8 @@ import java.util.Set;
  * end. A branch <em>holds</em> a yes by staging its confirm, and so loses it if it is dropped.
  *
  * <p>Invariant: a run that holds a released yes sends nothing and does not commit. It is rewound to
- * before that answer, and prepares anew under another key.
+ * before that answer, and prepares anew under another key. Only a ticket that is being replaced is
+ * exempt, or one rewind would go back through all of a reservation's renewals.
  */
 final class KnownPrepares {
   private final Map<ByteString, PrepareFacts> standing = new LinkedHashMap<>();
@@ -68,16 +69,18 @@ final class KnownPrepares {
     branches.forEach(branch -> confirms.addAll(branch.commitActions.getConfirmsList()));
     var held = new HashSet<ByteString>();
     confirms.forEach(confirm -> held.add(confirm.getCall()));
+    var replaced = replacedIn(confirms);
     unwanted.clear();
     standing.forEach(
         (key, facts) -> {
           boolean wasGiven = calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key);
-          if (!held.contains(key) && (wasGiven || facts.getAtCommit())) {
+          boolean isOutdated = replaced.contains(facts.getReplacesIn()) && isCutOff(calls, key);
+          if (!held.contains(key) && (wasGiven || facts.getAtCommit() || isOutdated)) {
             unwanted.add(key);
           }
         });
     return confirms.stream()
-        .filter(it -> isReleased(it.getCall()))
+        .filter(it -> isReleased(it.getCall()) && !it.getIsBeingReplaced())
         .mapToLong(Confirm::getEvent)
         .min();
   }
@@ -105,13 +108,32 @@ final class KnownPrepares {
     }
   }
 
+  /**
+   * The reservations that this run has cut or renewed. What an earlier run has made of them would
+   * only keep copies that nobody wants.
+   */
+  private Set<Long> replacedIn(List<Confirm> confirms) {
+    var lots = new HashSet<Long>(0);
+    for (var confirm : confirms) {
+      var facts = standing.get(confirm.getCall());
+      if (facts != null && facts.getReplacesIn() != 0) {
+        lots.add(facts.getReplacesIn());
+      }
+    }
+    return lots;
+  }
+
   /** Those of earlier runs that this one has not made. */
   private List<ByteString> cutOff(KnownCalls calls, String group) {
     return standing.entrySet().stream()
         .filter(it -> it.getValue().getGroup().equals(group))
         .map(Map.Entry::getKey)
-        .filter(key -> !calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key))
+        .filter(key -> isCutOff(calls, key))
         .toList();
+  }
+
+  private static boolean isCutOff(KnownCalls calls, ByteString key) {
+    return !calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key);
   }
 
   /** The home has released any other by itself, and its answer stands. */

@@ -18,6 +18,7 @@ import dev.fermata.core.service.TicketCalls;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.matching.Fit;
+import dev.fermata.core.workflow.matching.Lots;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import dev.fermata.core.workflow.matching.Want;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,7 @@ public final class Reservations {
   private final KnownCalls calls;
   private final JournalTail journal;
   private final ByteString secret;
+  private final ReservationChanges changes;
   private final Map<Integer, Open> byBranch = new LinkedHashMap<>(0);
 
   /**
@@ -108,24 +111,47 @@ public final class Reservations {
     this.calls = calls;
     this.journal = journal;
     this.interpreter = interpreter;
+    changes = new ReservationChanges(interpreter);
+  }
+
+  ReservationChanges changes() {
+    return changes;
   }
 
   void begin(Branch branch, Wait.Matching take, Duration duration) {
     if (!take.involvesSpace()) {
       throw new IllegalArgumentException("A private channel has no rivals. Use tryTake on it.");
     }
+    long millis = millisOf(duration);
+    long wish = Keys.number(open(branch, take, millis).wish);
+    // The id is the same in a rewound run, and never 0.
+    lots().begin(Keys.mix(wish, branch.occurrenceOf(~wish)) | 1, branch.number(), millis);
+  }
+
+  /** Begins to reserve further copies. They get a ticket of their own, so the old one stays. */
+  void raise(Branch branch, Wait.Matching take, Lots.Lot lot) {
+    var _ = open(branch, take, lot.millis());
+    lots().grow(lot);
+  }
+
+  static long millisOf(Duration duration) {
     if (!duration.isPositive() || duration.compareTo(Limits.MAX_RESERVATION) > 0) {
       throw new IllegalArgumentException(
           "A reservation must last more than no time and at most %d days, but not %s."
               .formatted(Limits.MAX_RESERVATION.toDays(), duration));
     }
+    return Requests.millis(duration);
+  }
+
+  private Open open(Branch branch, Wait.Matching take, long millis) {
     var want = take.wants().getFirst();
     var wish =
         Keys.derive(
             secret, branch.path, "reserved " + want.copies(), want.pattern().toByteString());
-    var open = new Open(branch, take, Requests.millis(duration), wish, null, null);
+    var open = new Open(branch, take, millis, wish, null, null);
     requests.keySet().retainAll(byBranch.keySet());
     byBranch.put(branch.number(), open);
+    return open;
   }
 
   /**
@@ -170,9 +196,13 @@ public final class Reservations {
   Finding read(Branch reader, Finding found, Fit fit) throws PageWanted {
     var open = requireNonNull(byBranch.get(reader.number()));
     var wanted = asBefore(open, found, fit);
-    if (wanted.getPicksCount() > 0
-        && requests.getOrDefault(reader.number(), Map.of()).getOrDefault(hashOfPicks(wanted), 0)
-            >= MAX_REQUESTS) {
+    var lot = lots().grownBy(reader.number());
+    // A rise that fails claims nothing, or new stock would rewind the workflow.
+    boolean isFailedRise = wanted.getAlternative() == 0 && lot != null && lot.isGranted();
+    if (isFailedRise
+        || (wanted.getPicksCount() > 0
+            && requests.getOrDefault(reader.number(), Map.of()).getOrDefault(hashOfPicks(wanted), 0)
+                >= MAX_REQUESTS)) {
       return Finding.newBuilder().setAlternative(1).setReserved(true).build();
     }
     var finding = wanted.toBuilder();
@@ -210,7 +240,7 @@ public final class Reservations {
     var read = new Read(open.take, finding.toByteString(), event, stagedOf(open, finding));
     var copies = new ArrayList<Row>();
     for (var pick : finding.getPicksList()) {
-      long committed = pick.getCopies() - Math.max(0, stagedForGood(open, pick));
+      long committed = committedOf(branch, open.channel(), pick);
       if (committed > 0) {
         copies.add(Row.newBuilder().setTuple(pick.getTuple()).setCount(committed).build());
       }
@@ -222,7 +252,9 @@ public final class Reservations {
     if (open.ticket != null && Set.copyOf(copies).equals(Set.copyOf(rowsOfTicket(open)))) {
       return asksToAddUp(open.asking(read));
     }
-    if (copies.size() > Limits.MAX_RESERVED_TUPLES) {
+    var lot = lots().grownBy(branch.number());
+    var all = Stream.concat(copies.stream(), lot == null ? Stream.of() : lot.committed().stream());
+    if (all.map(Row::getTuple).distinct().count() > Limits.MAX_RESERVED_TUPLES) {
       throw new IllegalArgumentException(
           "%s: One reservation can have at most %d different tuples. Make several."
               .formatted(branch.location(), Limits.MAX_RESERVED_TUPLES));
@@ -231,7 +263,8 @@ public final class Reservations {
       calls.replaceMemo(memoOf(open), read.bytes);
     }
     dropTicket(open);
-    var prepare = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path);
+    var last = lot == null ? ByteString.EMPTY : ReservationChanges.lastTicketOf(branch, lot);
+    var prepare = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path, last);
     ask(open.holding(null).asking(read), prepare);
     return true;
   }
@@ -245,9 +278,8 @@ public final class Reservations {
     var read = requireNonNull(open.read);
     boolean isYes = answer.getKind() == Answer.Kind.VALUE;
     if (isYes && call.hasPrepares()) {
-      var confirm = Confirm.newBuilder().setCall(call.getCall()).setEvent(event);
-      confirm.setTicket(TicketCalls.requestOf("", call));
-      AfterCommitActions.add(branch, CommitActions.newBuilder().addConfirms(confirm).build());
+      var lot = lots().grownBy(branch.number());
+      hold(branch, call, event, lot == null ? 0 : lot.id());
       open = open.holding(call.getCall());
     }
     if (isYes && stagedOf(open, read.finding()).equals(read.staged)) {
@@ -262,12 +294,47 @@ public final class Reservations {
     return null;
   }
 
+  /** Stages the confirm of a ticket whose yes the branch gets in this event. */
+  static void hold(Branch branch, Intent prepare, long event, long lot) {
+    var confirm = Confirm.newBuilder().setCall(prepare.getCall()).setEvent(event).setLot(lot);
+    confirm.setTicket(TicketCalls.requestOf("", prepare));
+    AfterCommitActions.add(branch, CommitActions.newBuilder().addConfirms(confirm).build());
+  }
+
+  /**
+   * Adds a finding's copies to their reservation, before the finding is applied. Returns null for
+   * one that an earlier release has begun.
+   */
+  Lots.@Nullable Lot addToLot(Branch branch, Wait.Matching take, Finding finding) {
+    var channel = take.wants().getFirst().channel();
+    return lots()
+        .add(branch.number(), take.wants(), finding, it -> committedOf(branch, channel, it));
+  }
+
   /** Returns false if the reservation is granted, since its own ticket keeps enough. */
   private boolean asksToAddUp(Open open) {
+    var picks = requireNonNull(open.read).finding().getPicksList();
+    var question = addUp(open.channel(), picks, it -> it.getCopies() - stagedForGood(open, it));
+    if (question == null) {
+      countGrant(open);
+    } else {
+      ask(open, question);
+    }
+    return question != null;
+  }
+
+  /**
+   * Returns the question that a new ticket needs beside the workflow's others, or null.
+   *
+   * @param picks the new ticket's copies
+   * @param taken how many committed copies of a pick's tuple the workflow needs in all
+   */
+  Intent.@Nullable Builder addUp(
+      ChannelId channel, List<SeenCopies> picks, ToLongFunction<SeenCopies> taken) {
     var sums = new HashMap<ByteString, Long>();
     long tickets = 0;
     for (var held : confirms().toList()) {
-      if (held.getTicket().getId().getChannel().equals(open.channel())) {
+      if (held.getTicket().getId().getChannel().equals(channel) && !held.getIsBeingReplaced()) {
         tickets += Keys.number(held.getCall());
         for (var row : held.getTicket().getRowsList()) {
           sums.merge(row.getTuple(), row.getCount(), Long::sum);
@@ -275,19 +342,13 @@ public final class Reservations {
       }
     }
     var totals = new ArrayList<Row>(0);
-    for (var pick : requireNonNull(open.read).finding().getPicksList()) {
-      long taken = pick.getCopies() - stagedForGood(open, pick);
-      long total = Math.min(taken, sums.getOrDefault(pick.getTuple(), 0L));
+    for (var pick : picks) {
+      long total = Math.min(taken.applyAsLong(pick), sums.getOrDefault(pick.getTuple(), 0L));
       if (total > pick.getCopies()) {
         totals.add(Row.newBuilder().setTuple(pick.getTuple()).setCount(total).build());
       }
     }
-    if (totals.isEmpty()) {
-      countGrant(open);
-    } else {
-      ask(open, TicketCalls.addUp(open.channel(), totals, tickets));
-    }
-    return !totals.isEmpty();
+    return totals.isEmpty() ? null : TicketCalls.addUp(channel, totals, tickets);
   }
 
   private void ask(Open open, Intent.Builder call) {
@@ -338,7 +399,7 @@ public final class Reservations {
     for (var confirm : ending.getCommitActionsBuilder().getConfirmsBuilderList()) {
       var channel = confirm.getTicket().getId().getChannel();
       reserved.add(channel);
-      confirm.clearTicket().setNeedless(taken.contains(channel));
+      confirm.clearTicket().clearLot().setNeedless(taken.contains(channel));
     }
     return deltas.stream()
         .map(
@@ -389,6 +450,16 @@ public final class Reservations {
 
   private void forgetCancelled() {
     byBranch.values().removeIf(it -> it.branch.outcome != null);
+  }
+
+  private Lots lots() {
+    return interpreter.channels().lots();
+  }
+
+  /** How many of a pick's copies need a ticket, since the workflow has not put them itself. */
+  private long committedOf(Branch branch, ChannelId channel, SeenCopies pick) {
+    long put = Math.max(0, interpreter.channels().stagedForGood(branch, channel, pick));
+    return Math.max(0, pick.getCopies() - put);
   }
 
   private long stagedForGood(Open open, SeenCopies pick) {

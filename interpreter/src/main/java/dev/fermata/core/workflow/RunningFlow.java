@@ -111,11 +111,37 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   @Override
   public <T extends Record> Reserved<T> reserve(
       Pattern<T> pattern, long copies, Duration duration) {
-    var asked = pattern.take(copies);
-    var take =
-        new Wait.Matching(List.of(want(1, asked)), List.of(asked), Form.RESERVED, false, null);
+    var take = reserving(pattern, copies);
     interpreter.reservations().begin(interpreter.running(), take, duration);
     return interpreter.suspend(take);
+  }
+
+  @Override
+  public <T extends Record> Reserved<T> resize(Reserved<T> reserved, long copies) {
+    var handle = ReservedCopies.of(reserved);
+    var changes = interpreter.reservations().changes();
+    var lot = changes.lotOf(handle);
+    long more = Requests.copies(copies) - lot.copies();
+    if (more <= 0) {
+      return changes.cut(lot, reserving(handle.pattern(), copies), -more);
+    }
+    var take = reserving(handle.pattern(), more);
+    interpreter.reservations().raise(interpreter.running(), take, lot);
+    return interpreter.suspend(take);
+  }
+
+  @Override
+  public <T extends Record> Reserved<T> renew(Reserved<T> reserved, Duration duration) {
+    var handle = ReservedCopies.of(reserved);
+    var changes = interpreter.reservations().changes();
+    var lot = changes.lotOf(handle);
+    var take = reserving(handle.pattern(), lot.copies());
+    return changes.renew(lot, take, Reservations.millisOf(duration));
+  }
+
+  private Wait.Matching reserving(Pattern<?> pattern, long copies) {
+    var asked = pattern.take(copies);
+    return new Wait.Matching(List.of(want(1, asked)), List.of(asked), Form.RESERVED, false, null);
   }
 
   @Override

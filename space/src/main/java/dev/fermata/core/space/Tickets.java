@@ -63,7 +63,7 @@ public final class Tickets {
       table.addUp(request);
     } else if (verdict == Verdict.GRANTED) {
       var ticket = Ticket.newBuilder().setId(id).addAllRows(request.getRowsList());
-      table.add(ticket.setDeadline(time + request.getMillis()).build());
+      table.add(ticket.setDeadline(deadlineOf(request, time)).build());
     }
     return verdict;
   }
@@ -115,6 +115,15 @@ public final class Tickets {
         table.remove(ticket);
       }
     }
+  }
+
+  private long deadlineOf(TicketRequest request, long time) {
+    var other =
+        request.getEndsWith().isEmpty()
+            ? null
+            : table.get(request.getId().toBuilder().setCall(request.getEndsWith()).build());
+    boolean isLive = other != null && other.getRowsCount() > 0 && other.getDeadline() > time;
+    return isLive ? requireNonNull(other).getDeadline() : time + request.getMillis();
   }
 
   private Verdict judge(String workflow, ChannelPart channelPart) {

@@ -6,6 +6,7 @@ import dev.fermata.api.Flow;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Message;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Reserved;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,19 +81,21 @@ public final class Requisition {
   public static final Operation<Parcel, Receipt> PACK =
       Operation.of("warehouse", "pack", Receipt.class).keyed().onCancel("unpack");
 
-  /** Each may take three days, which leaves the warehouse six of the reservation's thirty. */
   private static final int MAX_APPROVERS = 8;
-
   private static final int REMINDERS = 2;
   private static final Duration BETWEEN_MAILS = Duration.ofDays(1);
-  private static final Duration RESERVATION = Duration.ofDays(30);
+
+  /** Each approval renews it, so it need only cover one approver's three days, or the packing. */
+  private static final Duration RESERVATION = Duration.ofDays(7);
 
   private final Request request;
+  private final Reserved<Unit> goods;
   private final List<String> approvedBy = new ArrayList<>();
   private int quantity;
 
-  private Requisition(Request request) {
+  private Requisition(Request request, Reserved<Unit> goods) {
     this.request = request;
+    this.goods = goods;
     quantity = request.quantity();
   }
 
@@ -100,16 +103,18 @@ public final class Requisition {
   public static Order requisition(Flow flow, Request request) {
     flow.label("requester", request.requester());
     flow.label("item", request.item());
-    var supplies = SUPPLIES.at(request.item());
-    if (!flow.reserve(supplies, request.quantity(), RESERVATION).isGranted()) {
+    var goods = flow.reserve(SUPPLIES.at(request.item()), request.quantity(), RESERVATION);
+    if (!goods.isGranted()) {
       throw flow.abort("out-of-stock");
     }
-    var requisition = new Requisition(request);
+    var requisition = new Requisition(request, goods);
     for (var approver : request.approvers()) {
       requisition.getApproval(flow, approver);
+      if (!flow.renew(goods, RESERVATION).isGranted()) {
+        throw flow.abort("out-of-stock");
+      }
     }
     var order = requisition.fulfilAndRefuseChanges(flow);
-    flow.put(supplies, new Unit(), request.quantity() - order.total().quantity());
     flow.put(ISSUED.at(request.requester()), order);
     return order;
   }
@@ -154,12 +159,13 @@ public final class Requisition {
     return true;
   }
 
-  /** A smaller quantity needs no new reservation, and no approval again. */
+  /** Goods that are given up are free at once. More would need every approval again. */
   private void amend(Flow flow, Message<Amendment, Total> amendment) {
     if (amendment.body().quantity() > quantity) {
       flow.refuse(amendment, "The quantity can only be lowered. Raise a requisition for the rest.");
       return;
     }
+    flow.resize(goods, amendment.body().quantity());
     quantity = amendment.body().quantity();
     publish(flow, Stage.APPROVAL);
     flow.reply(amendment, total());

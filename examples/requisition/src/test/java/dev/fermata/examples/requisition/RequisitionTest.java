@@ -112,6 +112,25 @@ class RequisitionTest {
   }
 
   @Test
+  void whatAnAmendmentGivesUpIsFreeAtOnce() {
+    run.send(AMEND, "1", new Amendment(3)).reply();
+
+    assertThat(raise(3).isRunning()).isTrue();
+    assertThat(raise(1).abortReason()).isEqualTo("out-of-stock");
+  }
+
+  @Test
+  void eachApprovalKeepsTheGoodsForAnotherWeek() {
+    for (var approver : List.of("dana", "eli")) {
+      cluster.skip(ofHours(70));
+      approve(approver);
+    }
+    cluster.skip(ofHours(6 * 24));
+
+    assertThat(raise(2).abortReason()).isEqualTo("out-of-stock");
+  }
+
+  @Test
   void aDeclinedPaymentPacksNothing() {
     bank.failWith(402, 1);
     approve("dana");

@@ -90,6 +90,22 @@ public final class Claims {
     }
   }
 
+  /** The lower bound that is claimed for this very pattern. */
+  long minOf(Pattern pattern) {
+    return byPattern.getOrDefault(pattern, Grounded.getDefaultInstance()).getClaim().getMin();
+  }
+
+  /** Only the cut of a reservation takes back some of a claim. See {@link Lots}. */
+  void lower(Pattern pattern, long min) {
+    var known = byPattern.get(pattern);
+    if (known != null && min < known.getClaim().getMin()) {
+      keep(known.getClaim().toBuilder().setMin(min).build(), known.getFirstEvent());
+      if (min == 0 && !known.getClaim().hasMax()) {
+        byPattern.remove(pattern);
+      }
+    }
+  }
+
   void withdrawAll() {
     byPattern.clear();
     checked();

@@ -38,6 +38,7 @@ public final class OwnChannels {
   private final Staging staging = new Staging(sizeEstimate);
   private final ExpiredWaits expiredWaits = new ExpiredWaits(staging, sizeEstimate);
   private final Claims claims = new Claims(sizeEstimate, expiredWaits);
+  private final Lots lots = new Lots(claims);
   private final OldCounts oldCounts = new OldCounts(claims);
   private final PageCache pageCache;
   private boolean restoredOldCount;
@@ -61,6 +62,10 @@ public final class OwnChannels {
 
   public Claims claims() {
     return claims;
+  }
+
+  public Lots lots() {
+    return lots;
   }
 
   public PageCache pageCache() {
@@ -174,7 +179,9 @@ public final class OwnChannels {
     if (finding.hasSnapshot()) {
       pageCache.readAt(finding.getSnapshot());
     } else if (Want.firstShared(wants) != null) {
-      claimsBehind(finding, wants, marginsOf(observer)).forEach(claim -> claims.add(claim, event));
+      var behind = claimsBehind(finding, wants, marginsOf(observer));
+      behind.forEach(claim -> claims.add(claim, event));
+      lots.claimed(behind);
     }
     for (var pick : finding.getPicksList()) {
       var want = wants.get(pick.getWant());
@@ -203,6 +210,7 @@ public final class OwnChannels {
         var pattern = patternOf(ceiling, wants);
         var absence = atMost(pattern, most, ceiling.getSeen(), marginsOf(observer));
         expiredWaits.add(pattern, most, absence.getMax(), want.takes(), event);
+        lots.claimed(List.of(absence));
         if (!confirmed) {
           claims.confirmTimeout(pattern, absence.getMax(), event);
         }
@@ -280,12 +288,14 @@ public final class OwnChannels {
   public void merge(int branch, int parent) {
     staging.merge(branch, parent);
     notes.merge(branch, parent);
+    lots.merge(branch, parent);
     expiredWaits.taken.merge(branch, parent);
   }
 
   /** Drops what these branches staged. Returns a surviving branch that depended on it, if any. */
   public Optional<Integer> drop(Set<Integer> branches, Visitor changed) {
     var _ = notes.drop(branches, (_, _, _) -> {});
+    lots.drop(branches);
     var survivor = staging.drop(branches, changed);
     var _ = expiredWaits.taken.drop(branches, (_, _, _) -> {});
     return survivor;
@@ -308,6 +318,7 @@ public final class OwnChannels {
     var saved = SavedChannels.newBuilder().addAllPrivateChannels(privateTuples.save());
     staging.save(saved);
     expiredWaits.save(saved);
+    lots.save(saved);
     var savedNotes = SavedChannels.newBuilder();
     notes.save(savedNotes);
     if (savedNotes.getStagedCount() + savedNotes.getSharesCount() > 0) {
@@ -325,6 +336,7 @@ public final class OwnChannels {
     privateTuples.restore(saved.getPrivateChannelsList());
     staging.restore(saved);
     expiredWaits.restore(saved);
+    lots.restore(saved);
     notes.restore(saved.getNotes());
     if (saved.hasSnapshot()) {
       pageCache.readAt(saved.getSnapshot());
@@ -415,7 +427,7 @@ public final class OwnChannels {
     return Claim.newBuilder().setPattern(pattern).setMax(max).build();
   }
 
-  private static Pattern patternOf(SeenCopies seenCopies, List<Want> wants) {
+  static Pattern patternOf(SeenCopies seenCopies, List<Want> wants) {
     if (seenCopies.hasScope()) {
       return seenCopies.getScope();
     }

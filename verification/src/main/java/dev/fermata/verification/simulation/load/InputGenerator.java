@@ -276,18 +276,30 @@ final class InputGenerator {
               random.scale(1, 2_000),
               random.chance(0.2),
               false,
-              random.chance(0.3));
+              random.chance(0.3),
+              List.of());
       items.add(new Item(SeatingModel.TYPE, party));
+      if (millis > 0 && party.napMillis() % 3 == 0) {
+        items.add(new Item(SeatingModel.TYPE, changingItsMind(party)));
+      }
     }
     if (random.chance(0.4)) {
       long nap = random.scale(100, 2_000);
-      var couple = new Seats.Party(hall, 2, DAY_MILLIS, nap, random.chance(0.2), true, false);
+      var couple =
+          new Seats.Party(hall, 2, DAY_MILLIS, nap, random.chance(0.2), true, false, List.of());
       items.addFirst(new Item(SeatingModel.TYPE, couple));
       items.addFirst(putting(List.of(new Put("seats", hall, new Seats.Seat(0), 2))));
       items.add(new Item("bump", new Counters.Increment(List.of(hall), 0, false)));
     }
     items.add(increment());
     return items;
+  }
+
+  private Seats.Party changingItsMind(Seats.Party like) {
+    var plan = Stream.generate(() -> random.between(1, 3)).limit(random.between(1, 3)).toList();
+    long nap = random.scale(4, 2_000);
+    return new Seats.Party(
+        like.hall(), like.size(), like.reserveMillis(), nap, false, false, like.regrets(), plan);
   }
 
   private List<Item> shiftAndItsJobs() {

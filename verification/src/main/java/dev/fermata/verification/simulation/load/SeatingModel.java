@@ -21,12 +21,12 @@ final class SeatingModel implements Model {
     }
     var seats =
         reason == null ? Models.result(ended, Seats.Seated.class).seats() : List.<Seats.Seat>of();
-    boolean isSound = party.reserveMillis() > Seats.FRAGILE_MILLIS;
     for (var call : ended.calls("keyed")) {
-      if (isSound && !call.subject().equals(seats.toString())) {
+      if (party.keepsItsWord() && !call.subject().equals(seats.toString())) {
         ended.violates(Rule.TRUE_RESULT, "it reserved %s, but got %s", call.subject(), seats);
       }
     }
+    int firstSize = party.plan().isEmpty() ? party.size() : party.plan().getFirst();
     return switch (reason) {
       case null ->
           WorkflowEffects.changing(
@@ -34,8 +34,7 @@ final class SeatingModel implements Model {
       case "full" ->
           WorkflowEffects.observing(
               WorkflowEffects.Count.fewerThan(
-                  party.size() + (party.scatters() ? 1 : 0),
-                  Event.Query.all("seats", party.hall())));
+                  firstSize + (party.scatters() ? 1 : 0), Event.Query.all("seats", party.hall())));
       case "reserved" -> WorkflowEffects.NONE;
       default -> ended.abortedWithoutReason();
     };

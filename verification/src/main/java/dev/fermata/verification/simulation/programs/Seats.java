@@ -5,9 +5,11 @@ import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Reserved;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -23,6 +25,7 @@ public final class Seats {
    * @param reserveMillis 0 for a plain take
    * @param dithers whether it first reserves in a branch that it cancels
    * @param scatters whether each guest reserves in a branch, in a way that each rewind changes
+   * @param plan the other sizes that its reservation has first, with a renewal after each
    */
   public record Party(
       String hall,
@@ -31,7 +34,25 @@ public final class Seats {
       long napMillis,
       boolean dithers,
       boolean scatters,
-      boolean regrets) {}
+      boolean regrets,
+      List<Integer> plan) {
+    List<Integer> sizes() {
+      var sizes = new ArrayList<>(plan);
+      sizes.add(size);
+      return sizes;
+    }
+
+    /** Whether it reads the counter only after its changes, so that no rewind undoes those. */
+    boolean looksLate() {
+      return !plan.isEmpty() && napMillis % 2 == 0;
+    }
+
+    /** Whether it must get the seats that it names. A run that is rewound past a cut need not. */
+    public boolean keepsItsWord() {
+      boolean cuts = !sizes().equals(sizes().stream().sorted().toList());
+      return reserveMillis > FRAGILE_MILLIS && (!cuts || looksLate());
+    }
+  }
 
   /** A read of this is rewound by each increment. */
   public record Counter(long value) {}
@@ -54,7 +75,7 @@ public final class Seats {
 
   @Workflow
   public static Seated seat(Flow flow, Party party) {
-    long counter = flow.read(COUNTERS.at(party.hall())).value();
+    long counter = party.looksLate() ? 0 : flow.read(COUNTERS.at(party.hall())).value();
     if (party.dithers()) {
       var whim = flow.fork(branch -> branch.reserve(SEATS.at(party.hall()), 1, Duration.ofDays(1)));
       flow.sleep(Duration.ofMillis(party.napMillis() / 8));
@@ -69,8 +90,10 @@ public final class Seats {
   }
 
   private static List<Seat> together(Flow flow, Party party) {
-    var seats =
-        each(party.reserveMillis() == 0 ? take(flow, party) : reserve(flow, party, party.size()));
+    var seats = each(party.reserveMillis() == 0 ? take(flow, party) : settleOn(flow, party));
+    if (party.looksLate()) {
+      var _ = flow.read(COUNTERS.at(party.hall()));
+    }
     boast(flow, party, seats);
     var _ = Oracle.askAt(flow, Oracle.CONSULT, seats.toString(), "");
     return seats;
@@ -87,7 +110,7 @@ public final class Seats {
           flow.fork(
               branch -> {
                 branch.sleep(delay);
-                return each(reserve(branch, party, 1));
+                return each(reserve(branch, party, 1).tuples());
               }));
     }
     for (int i = 0; i < party.size(); i++) {
@@ -101,7 +124,7 @@ public final class Seats {
   }
 
   private static void boast(Flow flow, Party party, List<Seat> seats) {
-    if (party.reserveMillis() > FRAGILE_MILLIS) {
+    if (party.keepsItsWord()) {
       var _ = flow.call(BOAST, new Boast(party.hall(), seats));
     }
   }
@@ -125,12 +148,35 @@ public final class Seats {
     return matched.get().all(want);
   }
 
-  private static List<Copies<Seat>> reserve(Flow flow, Party party, int size) {
+  /**
+   * The seats that it keeps through all its changes must never be free, so it names those first.
+   */
+  private static List<Copies<Seat>> settleOn(Flow flow, Party party) {
+    var sizes = party.sizes();
+    var reserved = reserve(flow, party, sizes.getFirst());
+    if (sizes.size() > 1) {
+      boast(flow, party, List.copyOf(each(reserved.tuples()).subList(0, Collections.min(sizes))));
+    }
+    for (int size : sizes.subList(1, sizes.size())) {
+      flow.sleep(Duration.ofMillis(party.napMillis() / 4));
+      var resized = flow.resize(reserved, size);
+      if (!resized.isGranted()) {
+        throw flow.abort("reserved");
+      }
+      reserved = flow.renew(resized, Duration.ofMillis(party.reserveMillis()));
+      if (!reserved.isGranted()) {
+        throw flow.abort(party.reserveMillis() > FRAGILE_MILLIS ? "not-renewed" : "reserved");
+      }
+    }
+    return reserved.tuples();
+  }
+
+  private static Reserved<Seat> reserve(Flow flow, Party party, int size) {
     var reserved =
         flow.reserve(SEATS.at(party.hall()), size, Duration.ofMillis(party.reserveMillis()));
     if (!reserved.isGranted()) {
       throw flow.abort(reserved.isContested() ? "reserved" : "full");
     }
-    return reserved.tuples();
+    return reserved;
   }
 }

@@ -112,7 +112,9 @@ public final class TicketWatch {
     if (request.getRowsCount() == 0) {
       tickets.remove(id);
     } else if (isGranted && !request.getAddsUp() && !tickets.containsKey(id)) {
-      tickets.put(id, new Granted(request, time + request.getMillis()));
+      var other = tickets.get(id.toBuilder().setCall(request.getEndsWith()).build());
+      boolean follows = other != null && other.deadline > time;
+      tickets.put(id, new Granted(request, follows ? other.deadline : time + request.getMillis()));
       request.getRowsList().forEach(it -> check(new Tuple(id.getChannel(), it.getTuple()), time));
       listener.accept(request);
     }
