@@ -1,6 +1,7 @@
 // The parts that are made of scenes. A scene stages one case on a cluster of its own, and its name begins with the ids of journal/promises.md.
 import fs from 'node:fs';
 import { now, sleep } from '../rig/basics.mjs';
+import { BUSY } from '../busy/scenes.mjs';
 import { Cluster } from '../rig/cluster.mjs';
 import { serve } from '../rig/door.mjs';
 import { BACKUPS } from './backups.mjs';
@@ -33,6 +34,7 @@ export const SCENES = {
   turns: TURNS,
   news: NEWS,
   teams: TEAMS,
+  busy: BUSY,
   promotion: PROMOTION,
   evictions: EVICTIONS,
   oddities: ODDITIES,
