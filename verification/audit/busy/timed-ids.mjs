@@ -33,7 +33,7 @@ export class TimedIds {
   /** Most ids are about to be too old, or just are. */
   async #begin() {
     const { dice } = this.stage;
-    const madeAt = now() - (dice.chance(0.2) ? 0 : LIFETIME_MILLIS + dice.between(-30_000, 40_000));
+    const madeAt = now() - (dice.chance(0.2) ? 0 : LIFETIME_MILLIS + dice.between(-100_000, 40_000));
     const id = idAt(madeAt);
     const request = dice.chance(0.5)
       ? { id, madeAt, path: `/v1/transactions/${id}`, body: { put: [putOf('marks', id)] } }
