@@ -168,7 +168,7 @@ public final class Lane implements Network.Receiver {
                 loop,
                 scheduler,
                 party,
-                programLoader::load,
+                programLoader,
                 supervisor,
                 reads,
                 feed,

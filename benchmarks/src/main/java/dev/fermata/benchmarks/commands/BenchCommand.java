@@ -72,6 +72,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--p99-ms", description = "The answer-to-ack p99 that counts as sustained.")
   double p99Millis = 50;
 
+  @Option(
+      names = "--limit",
+      description = "The highest sustained rate, so that flood need not search.")
+  @Nullable Double limit;
+
   @Option(names = "--variant", split = ",", description = "Runs only these of a scenario's.")
   List<String> variants = new ArrayList<>();
 
@@ -109,7 +114,10 @@ final class BenchCommand implements Callable<Integer> {
     card.note("seed", load.seed());
     if (scenario != null) {
       Scenarios.named(scenario)
-          .run(new Scenario.Terms(setup, load, p99Millis, duration, scale, variants), card);
+          .run(
+              new Scenario.Terms(
+                  setup, load, p99Millis, Optional.ofNullable(limit), duration, scale, variants),
+              card);
     } else {
       measure(setup, load, card);
     }

@@ -18,7 +18,7 @@ import java.util.List;
 
 /**
  * One item is bought at a high rate until it runs out, while other trade goes on. The rush begins
- * at once, and lasts a little longer than the stock. Each purchase names its item as its flow.
+ * at once, and lasts a little longer than the stock.
  */
 final class FlashSale implements Scenario {
   private static final int PURCHASES_PER_SECOND = 30_000;
@@ -32,6 +32,12 @@ final class FlashSale implements Scenario {
 
   /** The warm-up is so many smaller sales, each faster than the last. */
   private static final int REHEARSALS = 3;
+
+  private enum Variant {
+    /** Each purchase names its item as its flow. */
+    NAMED,
+    UNNAMED
+  }
 
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
@@ -51,18 +57,22 @@ final class FlashSale implements Scenario {
         card.section("rehearsal" + n)
             .checked(rig.check(rig.endPhase(sale.market.seededChannels()), 0));
       }
-      measure(rig, rate, terms, card);
+      for (var variant : terms.chosen(Variant.values())) {
+        measure(rig, variant, rate, terms, card.section(Terms.label(variant)));
+      }
     }
   }
 
-  private static void measure(Rig rig, double rate, Terms terms, Scorecard card)
+  private static void measure(Rig rig, Variant variant, double rate, Terms terms, Scorecard card)
       throws IOException {
     var load = terms.load();
     var name = rig.phase();
     var others = Market.open(rig.driver(), name + "-others", load.traffic(), load.seed());
     var sale = Sale.open(rig, name + "-sale", terms, rate, terms.duration().orElse(IN_STOCK));
-    others.nameFlows();
-    sale.market.nameFlows();
+    if (variant == Variant.NAMED) {
+      others.nameFlows();
+      sale.market.nameFlows();
+    }
     var trading = others.trade(load.rate(), new Window(rig.now(), Long.MAX_VALUE));
     var calm = new Window(rig.now(), rig.now() + Await.micros(CALM));
     Await.sleep(CALM);
@@ -75,6 +85,10 @@ final class FlashSale implements Scenario {
     var waits = waitsOf(name + "-sale", history, inStock);
     var rush = new Window(inStock.beganAt(), Long.MAX_VALUE);
     var bystanders = waitsOf(name + "-others", history, rush);
+    for (var market : List.of(name + "-sale", name + "-others")) {
+      var due = Figures.dueIn(history, rush).stream().filter(it -> it.id().startsWith(market));
+      Seconds.say(due.toList(), rush, Figures::answerToAck, card);
+    }
     card.note("saleMs", waits);
     card.atMost("saleP99Ms", waits.p99(), P99_MILLIS);
     card.note("sellingOutMs", waitsOf(name + "-sale", history, sellingOut));

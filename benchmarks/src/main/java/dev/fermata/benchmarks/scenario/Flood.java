@@ -69,7 +69,12 @@ final class Flood implements Scenario {
           rig.stubs().useHttp1(terms.scaled(CONNECTIONS));
         }
         var section = card.section(Terms.label(variant));
-        flood(rig, terms, findLimit(rig, terms, section), section);
+        double limit =
+            terms.limit().isPresent()
+                ? warmUpTo(terms.limit().get(), rig, terms, section)
+                : findLimit(rig, terms, section);
+        section.note("limitPerSecond", limit);
+        flood(rig, terms, limit, section);
       }
     }
   }
@@ -109,7 +114,20 @@ final class Flood implements Scenario {
     if (limit == 0) {
       throw new IllegalStateException("No rate was sustained. Lower --rate, or raise --p99-ms.");
     }
-    card.note("limitPerSecond", limit);
+    return limit;
+  }
+
+  /** Warms up at {@code --rate}, and then at a limit that an earlier run has found. */
+  private static double warmUpTo(double limit, Rig rig, Terms terms, Scorecard card)
+      throws IOException {
+    var load = terms.load();
+    var market = Market.open(rig.driver(), rig.phase(), load.traffic(), load.seed());
+    var cold = trade(rig, market, load.rate(), load.warmUp(), 0);
+    var step = trade(rig, market, limit, STEP, 0);
+    var history = rig.endPhase(market.seededChannels());
+    card.note("atTheLimitMs", waits(begunIn(history, step), load.traffic()));
+    history.add(overload(new Window(cold.beganAt(), rig.now())));
+    card.checked(rig.check(history, 1));
     return limit;
   }
 
@@ -145,6 +163,7 @@ final class Flood implements Scenario {
             .count(),
         0);
     var waits = waits(accepted, traffic);
+    Seconds.say(accepted, during, it -> readyToAck(it, traffic), card);
     card.note("readyToAckMs", waits);
     card.note("secondHalfMs", waits(begunIn(history, secondHalf), traffic));
     card.atMost("readyToAckP99Ms", waits.p99(), WAIT_MILLIS);

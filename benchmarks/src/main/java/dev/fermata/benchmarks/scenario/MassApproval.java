@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 final class MassApproval implements Scenario {
   private static final int CROWD = 50_000;
   private static final int BRANCHES = 20;
-  private static final int MAX_EXAMPLES = 5;
+  static final int MAX_EXAMPLES = 5;
   private static final List<Purchase.Supplier> SUPPLIERS = Purchase.suppliers(BRANCHES - 2, 0);
   private static final Duration AFTER_RESTART = Duration.ofSeconds(30);
   private static final double ANSWERED_SECONDS = 25;
@@ -175,6 +175,7 @@ final class MassApproval implements Scenario {
 
   private static void judgeBystanders(History history, Window rush, Scorecard card) {
     var figures = Figures.of(history, rush);
+    Seconds.say(Figures.dueIn(history, rush), rush, Figures::answerToAck, card);
     card.note("bystandersMs", figures.answerToAck());
     card.atMost("bystandersP99Ms", figures.answerToAck().p99(), BYSTANDER_P99_MILLIS);
     card.atMost(
@@ -188,7 +189,7 @@ final class MassApproval implements Scenario {
     late.stream().limit(MAX_EXAMPLES).forEach(it -> card.say(timeline(it, rush.beganAt())));
   }
 
-  private static String timeline(WorkflowHistory purchase, long releasedAt) {
+  static String timeline(WorkflowHistory purchase, long releasedAt) {
     return "    In ms from the release: submitted at %d, calls arrived at %s, ended at %s"
         .formatted(
             (purchase.submission().orElseThrow().beganAt() - releasedAt) / 1000,

@@ -25,6 +25,7 @@ public interface Scenario {
    *
    * @param load the ordinary trade, for scenarios that have some
    * @param p99Millis the wait within which a rate counts as sustained
+   * @param limit the highest such rate, if a scenario need not search for it
    * @param duration how long the scenario's main phase lasts, if not as long as it would choose
    * @param scale multiplies its sizes
    * @param variants those to run; all if empty
@@ -33,6 +34,7 @@ public interface Scenario {
       Setup setup,
       Load load,
       double p99Millis,
+      Optional<Double> limit,
       Optional<Duration> duration,
       double scale,
       List<String> variants) {

@@ -42,6 +42,7 @@ public final class Scenarios implements Iterable<String> {
               entry("archive", new ArchiveAcks()),
               entry("outside-faults", new OutsideFaults()),
               entry("flood", new Flood()),
+              entry("withheld-calls", new WithheldCalls()),
               entry("overload", new Overload()),
               entry("stall", new Stall()),
               entry("stall-requests", new RequestStall()),

@@ -81,6 +81,7 @@ final class ClientRequest<T> {
           request,
           response -> {
             place = null;
+            window.noteScarce(response.getScarceShardsList());
             window.answered(
                 response.getHasEnoughStarts()
                     || response.getRefusal() == HomeResponse.Refusal.OVERLOADED,

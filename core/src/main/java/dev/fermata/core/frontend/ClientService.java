@@ -12,6 +12,7 @@ import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.RequestTimings;
 import dev.fermata.core.program.LocalDeploys;
+import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -34,16 +35,13 @@ import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
-import dev.fermata.core.tuple.TimedIds;
 import dev.fermata.core.view.GrantGate;
 import dev.fermata.core.view.ViewRefresher;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,171 +54,27 @@ public final class ClientService {
   private static final String NOT_JOINED =
       "This node has not joined a cluster yet. Ask another node, or initialize the cluster.";
 
-  /**
-   * What the {@link Door} needs to know of a start or a transaction.
-   *
-   * @param flow the client's name for the line in which it waits, or empty
-   * @param bytes what it is charged while it waits
-   * @param retryAfter is told the seconds for which to stay away, just before a refusal
-   */
-  public record Arrival(String id, String type, String flow, int bytes, IntConsumer retryAfter) {
-    static Arrival of(String id, String type, ByteString input) {
-      return new Arrival(id, type, "", Door.bytesOf(input.size()), _ -> {});
-    }
-  }
-
-  /**
-   * A start or a transaction that has passed the {@link Door}, and whose body may now be parsed.
-   * Call one of its methods at once, or none if the body is malformed.
-   */
-  public final class Admitted implements Door.Visitor {
-    private final String id;
-    private final Door.Way way;
-    private final Door.Window window;
-    private final IntConsumer retryAfter;
-    private final Consumer<Outcome<Status>> then;
-    private final long arrivedAtMillis = loop.millis();
-    private Consumer<Admitted> next;
-    private boolean keepsPlace;
-    private boolean isLetIn;
-
-    /** If it had to wait at the door, the request for the view that was made meanwhile. */
-    private long viewRequest;
-
-    private Admitted(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
-      this.id = arrival.id;
-      this.way = door.to(Namespace.of(id), router.homeOf(id));
-      // Clients can name any type, so those that are not deployed share a window.
-      boolean isKnown =
-          arrival.type.equals(Program.TRANSACTION) || router.view().containsTypes(arrival.type);
-      this.window = way.of(isKnown ? arrival.type : "");
-      this.retryAfter = arrival.retryAfter;
-      this.then = then.andThen(_ -> leavePlace());
-      this.next = next;
-    }
-
-    /** Without a place, any number of starts would pass the door while this one awaits the view. */
-    private void keepPlace() {
-      keepsPlace = true;
-      window.keepPlace();
-    }
-
-    private void leavePlace() {
-      if (keepsPlace) {
-        keepsPlace = false;
-        window.givenUp();
-      }
-    }
-
-    @Override
-    public void letIn() {
-      isLetIn = true;
-      var withBody = next;
-      next = _ -> {};
-      withBody.accept(this);
-    }
-
-    @Override
-    public void refuse(String reason, int retryAfterSeconds) {
-      retryAfter.accept(retryAfterSeconds);
-      then.accept(
-          new Outcome.Refused<>(
-              Why.OVERLOADED, reason.isEmpty() ? ClientRequest.OVERLOADED : reason));
-    }
-
-    /** Starts a workflow, and answers once it is durable. */
-    public void start(String type, ByteString input, String trace) {
-      if (input.size() > Limits.MAX_BODY_BYTES) {
-        then.accept(new Outcome.Refused<>(Why.INVALID, "An input may have 1 MiB at most."));
-      } else {
-        start(startOf(id, type, input).setTrace(trace));
-      }
-    }
-
-    private void start(Start.Builder start) {
-      keepPlace();
-      var request = open(start, timings.timeoutMillis);
-      load(
-          viewRequest == 0 ? withAllDeploys.begin() : viewRequest,
-          start.getType(),
-          request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
-          request.whileOpen(
-              program -> {
-                start.setProgram(program.hash()).setOnEnd(program.onEnd(start.getType()));
-                var problem = supervisor.problemWith(program, start);
-                if (problem.isPresent()) {
-                  refuseUnlessRepeat(request, start, problem.get());
-                } else {
-                  send(request, start, request::done);
-                }
-              }));
-    }
-
-    /** Runs a transaction, and answers once it has ended. */
-    public void transact(CheckedTransaction checked) {
-      var start = startOf(id, Program.TRANSACTION, checked.body().input());
-      keepPlace();
-      var request = open(start, timings.longTimeoutMillis);
-      if (checked.problem().isPresent()) {
-        request.refuse(Why.INVALID, checked.problem().get());
-      } else {
-        start.addAllTakeOutlines(checked.body().outlines());
-        Consumer<Status> started = status -> awaitEnding(request, status);
-        grants.<Status>check(
-            Namespace.of(id),
-            checked.foreign(),
-            () -> send(request, start, started),
-            refusal -> endUnlessRepeat(request, start, refusal, started));
-      }
-    }
-
-    private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
-      long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
-      var request = new ClientRequest<>(id, leftMillis, router, loop, then);
-
-      request.hold(way, Priority.START, start.getInput().size());
-      return request;
-    }
-
-    private void send(
-        ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
-      var asked = HomeRequest.newBuilder().setStart(start);
-      Consumer<HomeResponse> answered =
-          response -> statuses.onStatus(request, id, response, started);
-      // A large start has a queue of its own, and a trigger's may wait for another shard.
-      if (TimedIds.isFromTheFuture(id, loop.wallMillis())) {
-        var why = "The time in this id lies in the future. Check the clock of the client.";
-        endUnlessRepeat(request, start, new Outcome.Refused<>(Why.INVALID, why), started);
-      } else if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
-        request.ask(asked, answered);
-      } else {
-        request.askThrough(window, asked, answered);
-      }
-      leavePlace();
-    }
-  }
-
-  private final Router router;
-  private final Loop loop;
-  private final RequestTimings timings;
+  final Router router;
+  final Loop loop;
+  final RequestTimings timings;
   private final LaneScheduler scheduler;
   private final Party party;
-  private final Door door;
-  private final BiConsumer<ByteString, Consumer<Program>> programLoader;
-  private final Supervisor supervisor;
+  final Door door;
+  final ProgramLoader programLoader;
+  final Supervisor supervisor;
   private final Snapshots snapshots;
   private final ChangeFeed feed;
-  private final GrantGate grants;
-  private final ViewRefresher withAllDeploys;
+  final GrantGate grants;
+  final ViewRefresher withAllDeploys;
   private final ViewRefresher refresher;
-  private final StatusResponses statuses;
+  final StatusResponses statuses;
 
   public ClientService(
       Router router,
       Loop loop,
       LaneScheduler scheduler,
       Party party,
-      BiConsumer<ByteString, Consumer<Program>> programLoader,
+      ProgramLoader programLoader,
       Supervisor supervisor,
       Snapshots snapshots,
       ChangeFeed feed,
@@ -266,14 +120,9 @@ public final class ClientService {
   }
 
   /** Calls {@code next} once its home has room for a start, or answers with a refusal. */
-  public void admit(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<Admitted> next) {
-    if (mayAskAbout(arrival.id, then)) {
-      var start = new Admitted(arrival, then, next);
-      start.window.enter(arrival.flow, arrival.bytes, start);
-      if (!start.isLetIn && !arrival.type.equals(Program.TRANSACTION)) {
-        // Otherwise it would spend up to two more round trips in its place in the window.
-        start.viewRequest = withAllDeploys.begin();
-      }
+  public void admit(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<ClientStart> next) {
+    if (mayAskAbout(arrival.id(), then)) {
+      new ClientStart(this, arrival, then, next).arrive(arrival);
     }
   }
 
@@ -529,13 +378,12 @@ public final class ClientService {
   }
 
   /** Loads the program of a workflow type, as of the latest deploy that has returned. */
-  private void load(
-      long viewRequest, String type, Consumer<String> missing, Consumer<Program> then) {
+  void load(long viewRequest, String type, Consumer<String> missing, Consumer<Program> then) {
     Runnable load =
         () -> {
           var hash = router.view().getTypesMap().get(type);
           if (hash != null) {
-            programLoader.accept(hash, then);
+            programLoader.load(hash, then);
             return;
           }
           var types =
@@ -550,44 +398,7 @@ public final class ClientService {
         viewRequest, () -> refresher.refreshUnless(router.view().containsTypes(type), load));
   }
 
-  /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
-  private void refuseUnlessRepeat(
-      ClientRequest<Status> clientRequest, Start.Builder start, String why) {
-    endUnlessRepeat(
-        clientRequest, start, new Outcome.Refused<>(Why.INVALID, why), clientRequest::done);
-  }
-
-  private void endUnlessRepeat(
-      ClientRequest<Status> clientRequest,
-      Start.Builder start,
-      Outcome<Status> refusal,
-      Consumer<Status> repeated) {
-    clientRequest.ask(
-        HomeRequest.newBuilder().setLookUp(start),
-        response -> {
-          if (response.hasStatus() || response.getRefusal() == HomeResponse.Refusal.ID_USED) {
-            statuses.onStatus(clientRequest, start.getWorkflow(), response, repeated);
-          } else {
-            clientRequest.end(refusal);
-          }
-        });
-  }
-
-  private void awaitEnding(ClientRequest<Status> clientRequest, Status status) {
-    if (status.hasEnding()) {
-      clientRequest.done(status);
-      return;
-    }
-    clientRequest.releaseBody(); // It may wait for a dead shard, and must keep no other out.
-    var id = status.getWorkflow();
-    clientRequest.ask(
-        await(id, timings.longTimeoutMillis),
-        response ->
-            statuses.onStatus(
-                clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
-  }
-
-  private Start.Builder startOf(String id, String type, ByteString input) {
+  Start.Builder startOf(String id, String type, ByteString input) {
     var secret = new byte[SECRET_BYTES];
     loop.random().nextBytes(secret);
     return Start.newBuilder()

@@ -128,7 +128,7 @@ final class ShardAdmission implements Server {
   private void queueStart(Start start, Request request, Consumer<Response> reply) {
     var tenant = tenantOf(start);
     var gate = homeLeader.startGates().of(start);
-    Consumer<Response> advised = answer -> reply.accept(advising(tenant, gate, answer));
+    Consumer<Response> advised = answer -> reply.accept(advising(tenant, gate, start, answer));
     if (Flows.isLarge(start.getInput().size())) {
       queueRefusable(tenant, Priority.START, Flows.LARGE, request, advised);
     } else if (request.getTimeoutMillis() <= 0) {
@@ -144,13 +144,16 @@ final class ShardAdmission implements Server {
   }
 
   /** Tells a start's {@link Door} if it should send fewer, and why. */
-  private static Response advising(Tenant tenant, StartGate gate, Response answer) {
+  private Response advising(Tenant tenant, StartGate gate, Start start, Response answer) {
     boolean refused = answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
-    if (!refused && !tenant.hasEnoughStarts(gate)) {
+    boolean hasEnough = refused || tenant.hasEnoughStarts(gate);
+    var scarce = homeLeader.startGates().scarceShardsFor(start);
+    if (!hasEnough && scarce.isEmpty()) {
       return answer;
     }
-    var advice = answer.getHome().toBuilder().setHasEnoughStarts(true);
-    if (advice.getBacklog().isEmpty()) {
+    var advice =
+        answer.getHome().toBuilder().setHasEnoughStarts(hasEnough).addAllScarceShards(scarce);
+    if (hasEnough && advice.getBacklog().isEmpty()) {
       gate.reason().ifPresent(advice::setBacklog);
     }
     return answer.toBuilder().setHome(advice).build();
@@ -204,7 +207,7 @@ final class ShardAdmission implements Server {
   }
 
   private void startIfThereIsRoom(Request request, Consumer<Response> reply) {
-    var why = homeLeader.startGates().refusalOf(request.getHome().getStart());
+    var why = homeLeader.startGates().refusalOf(request.getHome());
     if (why.isEmpty()) {
       leader.serve(request, reply);
       return;

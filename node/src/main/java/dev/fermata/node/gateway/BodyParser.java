@@ -77,6 +77,7 @@ final class BodyParser {
       Exchange exchange,
       Function<ByteString, T> parser,
       Function<T, String> type,
+      Function<T, ByteString> input,
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
     var flow = flowOf(exchange);
@@ -85,7 +86,14 @@ final class BodyParser {
         exchange,
         parser,
         form ->
-            admit(exchange, type.apply(form), flow, bytes, answer, it -> then.accept(it, form)));
+            admit(
+                exchange,
+                type.apply(form),
+                input.apply(form),
+                flow,
+                bytes,
+                answer,
+                it -> then.accept(it, form)));
   }
 
   /** The same for a transaction. A small one is parsed only once it is admitted. */
@@ -98,7 +106,14 @@ final class BodyParser {
     var body = exchange.body();
     Consumer<Supplier<T>> admit =
         parsed ->
-            admit(exchange, null, flow, body.size(), answer, it -> then.accept(it, parsed.get()));
+            admit(
+                exchange,
+                null,
+                ByteString.EMPTY,
+                flow,
+                body.size(),
+                answer,
+                it -> then.accept(it, parsed.get()));
     if (isLarge(exchange)) {
       parse(exchange, parser, parsed -> admit.accept(() -> parsed));
     } else {
@@ -109,6 +124,7 @@ final class BodyParser {
   private void admit(
       Exchange exchange,
       @Nullable String type,
+      ByteString input,
       String flow,
       int bodyBytes,
       Consumer<Outcome<Status>> answer,
@@ -119,6 +135,7 @@ final class BodyParser {
         .admit(
             exchange.subject(),
             type,
+            input,
             flow,
             Math.max(Door.bytesOf(bodyBytes), exchange.holdsItsConnection() ? connectionBytes : 0),
             exchange::retryAfter,

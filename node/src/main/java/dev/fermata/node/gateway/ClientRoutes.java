@@ -81,6 +81,7 @@ final class ClientRoutes {
         exchange,
         StartForm::of,
         StartForm::type,
+        StartForm::input,
         withStatus(exchange, 202),
         (admitted, form) -> admitted.start(form.type(), form.input(), trace));
   }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.frontend.Arrival;
 import dev.fermata.core.frontend.ClaimSender.Claim;
 import dev.fermata.core.frontend.ClientService;
+import dev.fermata.core.frontend.ClientStart;
 import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Coverage;
@@ -65,9 +67,9 @@ final class Tenant {
 
   /** A start or a transaction that has been admitted. Call one of its methods at once. */
   final class Admitted {
-    private final ClientService.Admitted admitted;
+    private final ClientStart admitted;
 
-    private Admitted(ClientService.Admitted admitted) {
+    private Admitted(ClientStart admitted) {
       this.admitted = admitted;
     }
 
@@ -112,6 +114,7 @@ final class Tenant {
   void admit(
       String id,
       @Nullable String type,
+      ByteString input,
       String flow,
       int bytes,
       IntConsumer retryAfter,
@@ -119,7 +122,7 @@ final class Tenant {
       Consumer<Admitted> next) {
     var storedType = type == null ? Program.TRANSACTION : namespace.stored(type);
     backend.clients.admit(
-        new ClientService.Arrival(namespace.stored(id), storedType, flow, bytes, retryAfter),
+        new Arrival(namespace.stored(id), storedType, input, flow, bytes, retryAfter),
         then,
         it -> next.accept(new Admitted(it)));
   }

@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where clients' starts wait, on the lane that received them, until their home has room. So neither
@@ -58,7 +58,10 @@ public final class Door {
 
   /** One namespace's way to one home. */
   public final class Way {
-    private final Map<String, Window> byType = new LinkedHashMap<>();
+    private final Map<String, Window> byType = new HashMap<>();
+
+    /** All of its windows, in the order of their turns. */
+    private final List<Window> turns = new ArrayList<>();
 
     /**
      * The bodies of the open requests, by class. Each class and home has a bound of its own, so
@@ -72,9 +75,8 @@ public final class Door {
     public Window of(String type) {
       var window = byType.get(type);
       if (window == null) {
-        window = new Window(this);
+        window = new Window(this, null);
         byType.put(type, window);
-        windows.add(window);
       }
       return window;
     }
@@ -89,19 +91,28 @@ public final class Door {
       boolean wasFull = !hasBytesFor(Priority.START);
       openBytes[priority.ordinal()] += bytes;
       if (wasFull && hasBytesFor(Priority.START)) {
-        // The type that goes first may take all the room, so they take turns.
-        var turn = List.copyOf(byType.keySet());
-        turn.stream().limit(1).forEach(type -> byType.put(type, byType.remove(type)));
-        turn.forEach(type -> of(type).letInMore());
+        // The window that goes first may take all the room, so they take turns.
+        var turn = List.copyOf(turns);
+        Collections.rotate(turns, -1);
+        turn.forEach(Window::letInMore);
       }
     }
   }
 
-  /** The starts of one type on their way to one home. */
+  /**
+   * The starts of one type on their way to one home. Those that need a shard which that home finds
+   * scarce have a window of their own, so that they hold up no others.
+   */
   public final class Window {
     private final Way way;
     private final WaitingStarts waiting = new WaitingStarts();
     private String reason = "";
+
+    /** The window for the type's other starts, which alone uses the next two fields. */
+    private final Window usual;
+
+    private List<Integer> scarceShards = List.of();
+    private final Map<Integer, Window> byScarceShard = new HashMap<>(0);
 
     /** How many it has let in lately. The count is halved once a second. */
     private double letInLately;
@@ -113,8 +124,35 @@ public final class Door {
     private long floodedUntil = Long.MIN_VALUE;
     private boolean lettingIn;
 
-    private Window(Way way) {
+    private Window(Way way, @Nullable Window usual) {
       this.way = way;
+      this.usual = usual == null ? this : usual;
+      way.turns.add(this);
+      windows.add(this);
+    }
+
+    /** Notes what the home's latest answer has said. */
+    public void noteScarce(List<Integer> shards) {
+      usual.scarceShards = shards;
+    }
+
+    public boolean hasScarceShards() {
+      return !scarceShards.isEmpty();
+    }
+
+    public Window forThoseThatNeed(List<Integer> shards) {
+      for (int shard : scarceShards) {
+        if (shards.contains(shard)) {
+          return byScarceShard.computeIfAbsent(shard, _ -> new Window(way, this));
+        }
+      }
+      return this;
+    }
+
+    /** Whether starts wait here for longer than a burst takes to get through. */
+    public boolean isBackedUp() {
+      return !waiting.isEmpty()
+          && loop.millis() - waiting.oldest().sinceMillis > timings.startQueueMillis;
     }
 
     /**

@@ -22,8 +22,17 @@ class FullBacklogTest {
           1, 2, it -> it.withBudgets(Budgets.DEFAULT.withHeapBytes(4 << 20)), _ -> (_, _) -> {});
 
   @Test
-  @KnownBug(number = 97, failsWith = "Too many of the type 'putsAt' wait while shard 1")
   void aWorkflowThatNeedsNoLostShardIsAcceptedHoweverManyOfItsTypeWait() {
+    assertThat(startBesideStuckOnes("putsAt", 4_000)).isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  @KnownBug(number = 97, failsWith = "Too many of the type 'putsLaterAt' wait while shard 1")
+  void alsoIfOnlyALaterStepShowsWhichShardTheyNeed() {
+    assertThat(startBesideStuckOnes("putsLaterAt", 6_000)).isInstanceOf(Outcome.Done.class);
+  }
+
+  private Outcome<Status> startBesideStuckOnes(String type, int stuck) {
     var jar = Program.pack(List.of(Stalls.class));
     cluster.<Admin.Deployed>done(
         then ->
@@ -38,19 +47,19 @@ class FullBacklogTest {
     cluster.scheduler().runFor(5_000);
     var ids = numbersOn(0).iterator();
     int lost = numbersOn(1).findFirst().orElseThrow();
-    for (int i = 0; i < 4_000; i++) {
-      start(ids.next(), lost);
+    for (int i = 0; i < stuck; i++) {
+      start(type, ids.next(), lost);
       cluster.scheduler().runFor(5);
     }
 
     int sound = ids.next();
-    assertThat(start(sound, sound)).isInstanceOf(Outcome.Done.class);
+    return start(type, sound, sound);
   }
 
-  private Outcome<Status> start(int id, int key) {
+  private Outcome<Status> start(String type, int id, int key) {
     var input = ByteString.copyFromUtf8("{\"value\":" + key + "}");
     return cluster.await(
-        then -> cluster.lane().clientService().start("k" + id, "putsAt", input, "", then));
+        then -> cluster.lane().clientService().start("k" + id, type, input, "", then));
   }
 
   private IntStream numbersOn(int shard) {

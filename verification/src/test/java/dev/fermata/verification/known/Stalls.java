@@ -62,6 +62,12 @@ final class Stalls {
   }
 
   @Workflow
+  static void putsLaterAt(Flow flow, Amount key) {
+    flow.sleep(Duration.ofMillis(1));
+    putsAt(flow, key);
+  }
+
+  @Workflow
   static void awaitsSeat(Flow flow, Amount seat) {
     flow.take(SEATS.where(Amount::value, seat.value()));
   }

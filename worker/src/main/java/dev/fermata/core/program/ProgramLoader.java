@@ -109,7 +109,8 @@ public final class ProgramLoader {
     return download::cancel;
   }
 
-  private @Nullable Program find(ByteString hash) {
+  /** Null unless it is cached. */
+  public @Nullable Program find(ByteString hash) {
     if (latest == null || !latest.hash().equals(hash)) {
       latest = cache.find(hash);
     }

@@ -6,15 +6,18 @@ import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.StartOrBuilder;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Mail;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.core.workflow.trial.FirstStep;
 import dev.fermata.core.workflow.trial.MigrationCheck;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -96,9 +99,26 @@ public final class Supervisor {
         : check(start, "input", Optional.empty(), () -> program.problemWith(start));
   }
 
+  /** See {@link FirstStep}. Null if the type's code has lately overrun, or does so now. */
+  public @Nullable List<String> keysOfFirstStep(Program program, Start start, int enough) {
+    var type = start.getType();
+    if (suspects.contains(start.getWorkflow()) || hasStrikes(type)) {
+      return null;
+    }
+    try {
+      return onTheLane(start, type, () -> FirstStep.keysOf(program, start, enough));
+    } catch (Overrun _) {
+      addStrike(type);
+      return null;
+    } catch (RuntimeException bug) {
+      LOG.error("{}: the interpreter failed in the trial of a start", start.getWorkflow(), bug);
+      return null;
+    }
+  }
+
   /**
-   * The same for a reply, with {@link Program#problemWithAnswer}. A message is never let in on
-   * trust: what the lane cannot check is checked in a sandbox.
+   * Checks a reply as it does an input, with {@link Program#problemWithAnswer}. A message is never
+   * let in on trust: what the lane cannot check is checked in a sandbox.
    */
   public void checkAnswer(
       Program program,

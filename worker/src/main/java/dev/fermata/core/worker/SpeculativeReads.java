@@ -4,8 +4,7 @@ import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Row;
-import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.trial.FirstStep;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,16 +39,14 @@ final class SpeculativeReads {
 
   /** Returns the shard's likely answer, or null if the shard must be asked. */
   @Nullable Found about(Find find) {
-    if (!isForCopies(find) || streaks.getOrDefault(nameIn(find), 0) < longEnough) {
+    if (!FirstStep.isForCopies(find) || streaks.getOrDefault(nameIn(find), 0) < longEnough) {
       return null;
     }
-    var enough = Row.newBuilder().setTuple(find.getPattern().getExact()).setCount(find.getCopies());
-    // Mark the page as steered, so that the caller assumes nothing about further copies.
-    return Found.newBuilder().addRows(enough).setSteered(true).build();
+    return FirstStep.enoughFor(find);
   }
 
   void learn(Find find, Found found) {
-    if (!isForCopies(find)) {
+    if (!FirstStep.isForCopies(find)) {
       return;
     }
     long copies = found.getRowsCount() == 0 ? 0 : found.getRows(0).getCount();
@@ -89,10 +86,6 @@ final class SpeculativeReads {
 
   void doubt(String channelName) {
     streaks.remove(channelName);
-  }
-
-  private static boolean isForCopies(Find find) {
-    return Patterns.isExact(find.getPattern()) && find.getCopies() > 0 && find.getAfter().isEmpty();
   }
 
   private static String nameIn(Find find) {

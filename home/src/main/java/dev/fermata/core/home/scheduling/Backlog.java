@@ -191,13 +191,18 @@ final class Backlog {
         && !memory.isHalfSpent();
   }
 
+  /** How much of its room on disk this type has used. It is full at 1. */
+  double fillOf(String type) {
+    long bytes = hasLeftOut() ? unvisited.getOrDefault(type, 0L) + added.getOrDefault(type, 0L) : 0;
+    return (double) bytes / maxBytesLeftOut;
+  }
+
   /**
-   * Whether no more of this type may be accepted. While a shard is missing, only the far larger
-   * bound on disk applies, since a workflow may not need that shard.
+   * Whether this type has too many. While a shard is missing, only the far larger bound on disk
+   * applies, since a workflow may not need that shard.
    */
   boolean isFullOf(String type, BooleanSupplier isInOutage) {
-    if (hasLeftOut()
-        && unvisited.getOrDefault(type, 0L) + added.getOrDefault(type, 0L) >= maxBytesLeftOut) {
+    if (fillOf(type) >= 1) {
       return true;
     }
     return ((!memory.isEmpty() && memory.isSpent()) || assignments.isFull())

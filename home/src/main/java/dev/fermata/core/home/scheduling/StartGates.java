@@ -11,10 +11,12 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,10 +28,13 @@ import java.util.stream.IntStream;
  * Decides which starts a home holds back or refuses, for what its accepted work still needs. Each
  * type has a {@link StartGate} for its calls, and is refused while its backlog is full.
  *
- * <p>Only running a workflow shows which shards it needs, so workflows are refused by type. A
- * transaction names its keys, so during an outage it is refused only if it would join the backlog.
+ * <p>During an outage, a start is refused only if it would join the backlog. A transaction names
+ * its keys, and a workflow's node tries its first step. Which shards a later step needs cannot be
+ * known, so if such workflows fill the backlog twice over, their whole type is refused.
  */
 public final class StartGates implements LeaderTask {
+  private static final int MAX_BACKLOG_FILL = 2;
+
   private final WorkflowScheduler scheduler;
   private final Router router;
   private final Loop loop;
@@ -114,7 +119,8 @@ public final class StartGates implements LeaderTask {
    * What the client is told, if this start must be refused. A large one has not waited at its gate,
    * and is refused while that is shut.
    */
-  public Optional<String> refusalOf(Start start) {
+  public Optional<String> refusalOf(HomeRequest request) {
+    var start = request.getStart();
     var type = start.getType();
     if (!scheduler.isFullOf(start)) {
       var gate = of(start);
@@ -124,12 +130,17 @@ public final class StartGates implements LeaderTask {
     if (Outages.shardGroups(router).findAny().isEmpty()) {
       return Optional.of(tooMany(type, "for their turn"));
     }
-    var down =
-        type.equals(Program.TRANSACTION)
-            ? groupsOf(start).filter(group -> Outages.mayBeDown(router, group))
-            : Outages.shardGroups(router);
-    return down.mapToObj(group -> tooMany(type, "while " + Groups.name(group) + " has no majority"))
+    return groupsNeededBy(request)
+        .filter(group -> Outages.mayBeDown(router, group))
+        .mapToObj(group -> tooMany(type, "while " + Groups.name(group) + " has no majority"))
         .findFirst();
+  }
+
+  /** The shards for which starts of this type are refused, or soon may be. */
+  public List<Integer> scarceShardsFor(Start start) {
+    return start.getProgram().isEmpty() || scheduler.backlogFillOf(start) == 0
+        ? List.of()
+        : Outages.shardGroups(router).map(Groups::shardOfGroup).boxed().toList();
   }
 
   private static String tooMany(String type, String why) {
@@ -138,8 +149,20 @@ public final class StartGates implements LeaderTask {
   }
 
   /** Every commit also needs a position from the control group. */
-  private IntStream groupsOf(Start transaction) {
-    var shards = Program.keysOfTransaction(transaction).mapToInt(router::shardOf).distinct();
+  private IntStream groupsNeededBy(HomeRequest request) {
+    var start = request.getStart();
+    IntStream shards;
+    if (start.getType().equals(Program.TRANSACTION)) {
+      shards = Program.keysOfTransaction(start).mapToInt(router::shardOf).distinct();
+    } else if (request.hasNeeds() && scheduler.backlogFillOf(start) < MAX_BACKLOG_FILL) {
+      int count = Groups.shardCount(router.view());
+      shards =
+          request.getNeeds().getShardsList().stream()
+              .mapToInt(it -> it)
+              .filter(it -> it >= 0 && it < count);
+    } else {
+      return Outages.shardGroups(router);
+    }
     return IntStream.concat(shards.map(Groups::ofShard), IntStream.of(Groups.CONTROL));
   }
 }

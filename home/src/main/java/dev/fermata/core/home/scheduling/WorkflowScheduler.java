@@ -194,6 +194,11 @@ public final class WorkflowScheduler implements LeaderTask {
     return backlog.isFullOf(StartGates.typeOf(start), this::isInOutage);
   }
 
+  /** See {@link Backlog#fillOf}. */
+  double backlogFillOf(Start start) {
+    return backlog.fillOf(StartGates.typeOf(start));
+  }
+
   private boolean isInOutage() {
     inOutage = inOutage || isAShardMissing.getAsBoolean();
     return inOutage;
