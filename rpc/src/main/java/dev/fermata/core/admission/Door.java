@@ -51,7 +51,7 @@ public final class Door {
     void letIn();
 
     /**
-     * @param reason what its home has last said of why it holds such starts back, or empty
+     * @param reason why its home has held such starts back while they have waited, or empty
      */
     void refuse(String reason, int retryAfterSeconds);
   }
@@ -198,7 +198,9 @@ public final class Door {
      * @param reason why the home holds such starts back, or empty
      */
     public void answered(boolean homeHasEnough, String reason) {
-      this.reason = reason;
+      if (!reason.isEmpty() || waiting.isEmpty()) {
+        this.reason = reason;
+      }
       if (homeHasEnough) {
         width = Math.max(1, Math.min(width, inFlight) - 1);
       } else if (width <= 2 * inFlight || width < firstWidth) {

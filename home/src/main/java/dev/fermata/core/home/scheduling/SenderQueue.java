@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A service may also just have become slower, and then no start should be refused. So the pace
  * first falls no lower than half of the best recent rate. That makes a queue shrink, unless it is
  * served even more slowly and grows. If the ages do neither, they are the service's new time. That
- * verdict can be wrong, since homes share a sender. So the pace then goes back to the best rate,
- * and grows from there. See journal/owed-answers.md.
+ * verdict can be wrong, since homes share a sender. So the pace then only rises to twice the best
+ * rate, and grows from there. See journal/owed-answers.md.
  */
 final class SenderQueue {
   /** Fewer posts say too little about their mean. A sender that is so quiet has no queue. */
@@ -53,7 +53,7 @@ final class SenderQueue {
   private static final int ROUND_TRIPS_TO_DOUBLE = 12;
 
   /** The same after a trial has found no queue. The starts that it held back must catch up. */
-  private static final int ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL = 2;
+  private static final int ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL = 3;
 
   private static final int DOUBLINGS_TO_END = 3;
 
@@ -109,7 +109,9 @@ final class SenderQueue {
   private double bestRate;
   private long pacedAt;
   private double doublingMillis;
-  private int roundTripsToDouble = ROUND_TRIPS_TO_DOUBLE;
+
+  /** Whether the pace is that of a queue, and not what a trial has left. */
+  private boolean hasFoundAQueue;
 
   SenderQueue(AdmissionTimings timings, StartHistory history, long now) {
     this.timings = timings;
@@ -145,7 +147,7 @@ final class SenderQueue {
     double doublings = (now - pacedAt) / doublingMillis;
     double square = doublings * doublings;
     // A part of the growth is the same at all homes, so that their shares of the sender even out.
-    double equalPart = Math.min(pace, EQUAL_GROWTH * roundTripsToDouble / doublingMillis);
+    double equalPart = Math.min(pace, EQUAL_GROWTH * roundTripsToDouble() / doublingMillis);
     return 1 / (pace * (1 + (square + square * square) / 2) + doublings * equalPart);
   }
 
@@ -167,7 +169,7 @@ final class SenderQueue {
       own = round;
     }
     // A queue at some of the senders widens the spread, so that is trusted only until one is found.
-    var spread = isPacing(now) ? own : round;
+    var spread = hasFoundAQueue && isPacing(now) ? own : round;
     double hidden = Math.max(HIDDEN_PART_OF_TIMEOUT * timeoutMillis, 2 * spread.error());
     double allowed =
         Math.max(
@@ -182,7 +184,7 @@ final class SenderQueue {
     } else if (!late && isPacing(now)) {
       // The round trip shrinks with the queue, and the pace then grows sooner.
       double doublings = (now - pacedAt) / doublingMillis;
-      doublingMillis = roundTripsToDouble * roundTrip(round.age);
+      doublingMillis = roundTripsToDouble() * roundTrip(round.age);
       pacedAt = now - (long) (doublings * doublingMillis);
     }
     wasLate = late;
@@ -192,11 +194,11 @@ final class SenderQueue {
     if (trial != null && !passes(trial, round, rate)) {
       own = round;
       trial = null;
-      roundTripsToDouble = ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL;
-      setPace(now, bestRate, round.age);
+      hasFoundAQueue = false;
+      setPace(now, bestRate / FASTEST_DRAIN, round.age);
       return;
     }
-    roundTripsToDouble = ROUND_TRIPS_TO_DOUBLE;
+    hasFoundAQueue = true;
     double part = 1 - (round.age - ownAge) / (ROUND_TRIPS_TO_DRAIN * roundTrip(ownAge));
     double wanted = rate * Math.min(part, SLOWEST_DRAIN);
     if (trial == null && wanted <= FASTEST_DRAIN * bestRate) {
@@ -229,7 +231,11 @@ final class SenderQueue {
   private void setPace(long now, double startsInAMilli, double age) {
     pace = startsInAMilli;
     pacedAt = now;
-    doublingMillis = roundTripsToDouble * roundTrip(age);
+    doublingMillis = roundTripsToDouble() * roundTrip(age);
+  }
+
+  private int roundTripsToDouble() {
+    return hasFoundAQueue ? ROUND_TRIPS_TO_DOUBLE : ROUND_TRIPS_TO_DOUBLE_AFTER_A_TRIAL;
   }
 
   /** How long it takes until a change of the pace shows. */
