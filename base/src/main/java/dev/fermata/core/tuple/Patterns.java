@@ -85,7 +85,8 @@ public final class Patterns {
     var conditions = conditions(pattern);
     var names = new HashSet<String>();
     for (var condition : pattern.getConditionsList()) {
-      if (condition.getPathCount() == 0) {
+      // A sort's bound tells tuples with equal values apart by all their fields.
+      if (condition.getPathCount() == 0 || !condition.getSort().getLastValue().isEmpty()) {
         return tuple -> conditions.test(Json.parse(tuple));
       }
       names.add(condition.getPath(0));
@@ -145,6 +146,11 @@ public final class Patterns {
 
   /** A tuple that lacks the field meets no condition on it, not even that it be null. */
   private static Predicate<Json> test(Condition condition) {
+    if (condition.hasSort()) {
+      var ordering = new Ordering(condition);
+      ordering.check();
+      return ordering::isWithinBound;
+    }
     Predicate<Json> accepts =
         switch (condition.getTestCase()) {
           case EQUAL -> Json.parse(condition.getEqual())::equals;
@@ -163,7 +169,7 @@ public final class Patterns {
             var tests = alternatives.map(it -> allOf(it.getConditionsList())).toList();
             yield value -> tests.stream().anyMatch(it -> it.test(value));
           }
-          case TEST_NOT_SET -> _ -> true;
+          case SORT, TEST_NOT_SET -> _ -> true;
         };
     return tuple -> {
       var value = Outlines.valueAt(tuple, condition.getPathList(), condition.getOutline());

@@ -1,5 +1,7 @@
 package dev.fermata.core.tuple;
 
+import java.util.Locale;
+import java.time.format.DateTimeFormatter;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range.Order;
 import dev.fermata.values.ScalarTypes;
@@ -25,6 +27,12 @@ public final class Times {
   private static final int NANOS_SCALE = 9;
   private static final Pattern FIXED_ZONE = Pattern.compile("(UTC|GMT|UT)?[+-]");
 
+  private static final Pattern WITH_OFFSET =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]{5,18}(Z|[+-][\\d:]{5,8})(\\[[^\\]]{1,64}])?");
+  private static final DateTimeFormatter SORTABLE =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS'Z'", Locale.ROOT);
+  private static final int LAST_PLAIN_YEAR = 9_999;
+
   private Times() {}
 
   /**
@@ -34,6 +42,8 @@ public final class Times {
   public static @Nullable Json sortKey(Json value, Order order) {
     if (order == Order.NATURAL) {
       return value;
+    } else if (order == Order.UNTYPED) {
+      return value instanceof Json.Text(var text) ? new Json.Text(inUtc(text)) : value;
     }
     try {
       return value instanceof Json.Text(var text) ? new Json.Decimal(number(text, order)) : null;
@@ -63,6 +73,22 @@ public final class Times {
         default -> text;
       };
     } catch (DateTimeException | ArithmeticException _) {
+      return text;
+    }
+  }
+
+  /**
+   * Gives a time with an offset the one spelling that sorts as times do, and leaves any other text
+   * as it is. A date therefore comes before all times of its day in UTC.
+   */
+  private static String inUtc(String text) {
+    if (!WITH_OFFSET.matcher(text).matches()) {
+      return text;
+    }
+    try {
+      var time = instant(text).atOffset(ZoneOffset.UTC);
+      return time.getYear() < 0 || time.getYear() > LAST_PLAIN_YEAR ? text : SORTABLE.format(time);
+    } catch (DateTimeException _) {
       return text;
     }
   }
@@ -98,7 +124,7 @@ public final class Times {
       }
       case YEAR_MONTH ->
           BigDecimal.valueOf(YearMonth.parse(text).getLong(ChronoField.PROLEPTIC_MONTH));
-      case NATURAL, UNRECOGNIZED -> throw new IllegalArgumentException("an unknown order");
+      case NATURAL, UNTYPED, UNRECOGNIZED -> throw new IllegalArgumentException("an unknown order");
     };
   }
 

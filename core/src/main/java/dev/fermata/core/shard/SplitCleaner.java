@@ -56,6 +56,7 @@ final class SplitCleaner {
         List.of(
             new Range(Part.CHANNELS, Tables.CHANNELS.bytes(), Tables.endOfChannels()),
             new Range(Part.CHANNELS, Tables.TICKETS.bytes(), Tables.RESERVED.end()),
+            new Range(Part.CHANNELS, Tables.ACROSS_KEYS.bytes(), Tables.ACROSS_KEYS.end()),
             new Range(Part.CHANGES, Tables.RECENT.bytes(), shard.space.recent.endOfSegments()),
             new Range(Part.WORKFLOWS, WorkflowTable.firstRecord(), WorkflowTable.endOfRecords()),
             new Range(Part.FINISHED, Retention.firstBatch(), shard.home.endOfBatches()),
@@ -126,7 +127,7 @@ final class SplitCleaner {
             sweep.setNext(ByteString.copyFrom(key));
             return false;
           }
-          seen[1] += value.length;
+          seen[1] += key.length + value.length;
           list(range.part, key, sweep);
           return true;
         });

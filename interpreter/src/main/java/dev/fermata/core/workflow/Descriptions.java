@@ -221,6 +221,7 @@ public final class Descriptions {
               + some(
                   condition.getAnyOf().getAlternativesList(),
                   it -> "{" + some(it.getConditionsList(), Descriptions::condition) + "}");
+      case SORT -> (condition.getSort().getDescending() ? "descending by " : "by ") + field;
       case EQUAL, TEST_NOT_SET -> field + " = " + clip(condition.getEqual());
     };
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.snapshot;
 
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
@@ -203,7 +204,11 @@ final class PageRead {
         unasked.follow(shards.map());
       }
       asked.add(unasked);
+      boolean asksAllShards = isMerged(unasked);
       unasked = following(unasked);
+      if (asksAllShards) {
+        break;
+      }
     }
     if (asked.isEmpty()) {
       succeed(null);
@@ -235,13 +240,33 @@ final class PageRead {
             .setParty(party)
             .setReader(reader.stored(""))
             .setAfter(shardQuery.range.getAfter());
-    var request = SpaceRequest.newBuilder().setRead(read);
+    Consumer<Page> onPage = page -> onPage(shardQuery, page);
+    Runnable again = () -> ask(shardQuery, rows);
+    if (isMerged(shardQuery)) {
+      shardQuery.merge = new MergedPage(shards, read.build(), this::millisLeft, onPage, again);
+      shardQuery.merge.start();
+      return;
+    }
     shards.ask(
         shardOf(shardQuery),
-        request,
-        Math.max(1, deadlineMillis - loop.millis()),
-        response -> onPage(shardQuery, response.getPage()),
-        () -> ask(shardQuery, rows));
+        SpaceRequest.newBuilder().setRead(read),
+        millisLeft(),
+        response -> onPage.accept(response.getPage()),
+        again);
+  }
+
+  private long millisLeft() {
+    return Math.max(1, deadlineMillis - loop.millis());
+  }
+
+  /** An ordered query of every key is one shard query, whose pages are merged from all shards. */
+  private boolean isMerged(ShardQuery shardQuery) {
+    var query = queries.get(shardQuery.query);
+    return query.getEveryKey() && Ordering.isIn(query.getPattern());
+  }
+
+  private boolean goesShardByShard(ShardQuery shardQuery) {
+    return queries.get(shardQuery.query).getEveryKey() && !isMerged(shardQuery);
   }
 
   private void onPage(ShardQuery shardQuery, Page page) {
@@ -392,8 +417,7 @@ final class PageRead {
   }
 
   private boolean isSplit(ShardQuery shardQuery) {
-    return queries.get(shardQuery.query).getEveryKey()
-        && !shardQuery.splitOffBy(shards.map()).isEmpty();
+    return goesShardByShard(shardQuery) && !shardQuery.splitOffBy(shards.map()).isEmpty();
   }
 
   private int shardOf(ShardQuery shardQuery) {
@@ -406,8 +430,7 @@ final class PageRead {
       return new ShardQuery(shardQuery.query, shardQuery.firstMapShard, shardQuery.laterParts);
     }
     boolean hasMore =
-        queries.get(shardQuery.query).getEveryKey()
-            && shardQuery.firstMapShard + 1 < firstMapShards;
+        goesShardByShard(shardQuery) && shardQuery.firstMapShard + 1 < firstMapShards;
     return hasMore
         ? ShardQuery.whole(shardQuery.query, shardQuery.firstMapShard + 1, firstMapShards)
         : firstShardQueryOf(shardQuery.query + 1);
@@ -437,7 +460,9 @@ final class PageRead {
         : asked.stream()
             .anyMatch(
                 shardQuery ->
-                    shardQuery.answer == null && shards.isCutOffFrom(shardOf(shardQuery)));
+                    shardQuery.merge != null
+                        ? shardQuery.merge.isCutOff()
+                        : shardQuery.answer == null && shards.isCutOffFrom(shardOf(shardQuery)));
   }
 
   private void giveUp() {

@@ -29,6 +29,10 @@ final class ShardQuery {
   List<KeyRange> laterParts;
 
   @Nullable Page answer;
+
+  /** The latest request of a query that all shards answer together. */
+  @Nullable MergedPage merge;
+
   int askedRows;
   boolean ended;
 

@@ -20,6 +20,9 @@ public final class ShardTimings extends TimingGroup {
   /** The least time between a restored shard's searches for tickets that nobody will release. */
   public static final long BETWEEN_TICKET_PASSES_MILLIS = 10_000;
 
+  /** A sorted index that nobody has used for so long may give its place to a client's read. */
+  public static final long IDLE_INDEX_MILLIS = 60_000;
+
   /** The period of the leader's checks of its home and its backup. */
   public static final long TICK_MILLIS = 100;
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -58,6 +59,7 @@ public final class Channels {
     }
   }
 
+  public final SortedTuples sorted;
   private final Store store;
   private final int capacity;
   private final LinkedHashMap<ChannelId, Channel> cached = new LinkedHashMap<>(16, 0.75f, true);
@@ -75,6 +77,7 @@ public final class Channels {
     var record = store.get(Tables.LAST_AGE.bytes());
     this.lastAge = record == null ? 0 : ByteBuffer.wrap(record).getLong();
     this.savedAge = lastAge;
+    this.sorted = new SortedTuples(store, this);
   }
 
   /** The number of copies of all the channel's tuples. */
@@ -112,6 +115,10 @@ public final class Channels {
   long ageOf(ChannelId id, ByteString tuple) {
     var stored = channel(id).contents.find(tuple);
     return stored == null ? -1 : stored.getAge();
+  }
+
+  Contents contentsOf(ChannelId id) {
+    return channel(id).contents;
   }
 
   public long distinct(ChannelId id) {
@@ -179,7 +186,11 @@ public final class Channels {
 
   public void change(ChannelId id, ByteString tuple, long change, Position at) {
     var channel = channel(id);
+    long distinct = channel.contents.distinct();
     channel.contents.change(tuple, change, at, () -> ++lastAge);
+    if (channel.contents.distinct() != distinct) {
+      sorted.changed(id, tuple, change > 0);
+    }
     channel.total += change;
     changed.add(channel);
     if (change > 0) {
@@ -267,12 +278,16 @@ public final class Channels {
   }
 
   public void extend(ExtendIndex step) {
+    var slice =
+        step.getMaxTuples() == 0
+            ? new Slice(USUAL_STEP_TUPLES, Long.MAX_VALUE)
+            : new Slice(step.getMaxTuples(), step.getMaxBytes());
+    if (step.getSorted().getEveryKey()) {
+      sorted.extendAcrossKeys(step, slice);
+      return;
+    }
     var channel = channel(step.getChannel());
     if (channel.contents instanceof IndexedContents indexedContents) {
-      var slice =
-          step.getMaxTuples() == 0
-              ? new Slice(USUAL_STEP_TUPLES, Long.MAX_VALUE)
-              : new Slice(step.getMaxTuples(), step.getMaxBytes());
       if (step.getCountedCount() > 0 || step.getCountsAll()) {
         indexedContents.extendCounter(
             Pattern.newBuilder().addAllConditions(step.getCountedList()).build(), slice);

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,8 @@ sealed interface Contents permits InlineContents, IndexedContents {
   long distinct();
 
   @Nullable StoredTuple find(ByteString tuple);
+
+  @Nullable StoredTuple find(TupleName name);
 
   /** Changes a tuple's count, and gives it a new age if it had no copies. */
   void change(ByteString tuple, long change, Position at, LongSupplier newAge);

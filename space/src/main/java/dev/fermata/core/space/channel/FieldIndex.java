@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.TupleName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;

@@ -1,5 +1,8 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.Ordering;
+import dev.fermata.core.tuple.RowId;
+import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -38,7 +41,12 @@ final class IndexedContents implements Contents {
   private static final int MAX_TOO_WIDE = 16;
   private static final int OBJECTS_BYTES = 768;
 
+  /** The entries of sorted indexes are stored under numbers from this one on. */
+  private static final int FIRST_SORTED = 1_000;
+
+  final SortedIndexes sorted;
   private final Store store;
+  private final ByteString key;
   private final Key tuples;
   private final AgeRange ages;
   private final Indexes indexes;
@@ -58,6 +66,12 @@ final class IndexedContents implements Contents {
 
   IndexedContents(Store store, ChannelId id, StoredMany record) {
     this.store = store;
+    this.key = id.getKeyBytes();
+    this.sorted =
+        new SortedIndexes(
+            store,
+            place -> Tables.within(Tables.INDEXES, id).and(FIRST_SORTED + place),
+            record.getSortedIndexesList());
     this.tuples = Tables.within(Tables.TUPLES, id);
     this.ages = new AgeRange(store, Tables.within(Tables.AGES, id), record.getHead());
     this.indexes = new Indexes(store, id, ages, record);
@@ -74,12 +88,17 @@ final class IndexedContents implements Contents {
 
   @Override
   public long heapBytes() {
-    return OBJECTS_BYTES + indexes.heapBytes() + counters.heapBytes();
+    return OBJECTS_BYTES + indexes.heapBytes() + sorted.heapBytes() + counters.heapBytes();
   }
 
   @Override
   public @Nullable StoredTuple find(ByteString tuple) {
     return named(nameOf(tuple));
+  }
+
+  @Override
+  public @Nullable StoredTuple find(TupleName name) {
+    return named(name.bytes().toByteArray());
   }
 
   @Override
@@ -140,7 +159,12 @@ final class IndexedContents implements Contents {
   }
 
   private boolean isWorthIndexing(Pattern pattern) {
-    return distinct > Indexes.SHORT_SCAN || isOfWholeTuples(pattern);
+    return !Ordering.isIn(pattern) && (distinct > Indexes.SHORT_SCAN || isOfWholeTuples(pattern));
+  }
+
+  private Listing candidates(Pattern pattern, long maxProbed) {
+    var index = Ordering.isIn(pattern) ? sorted.serving(pattern) : null;
+    return index == null ? indexes.candidates(pattern, maxProbed) : index.byAge(pattern, ages);
   }
 
   boolean hasCounter(Pattern pattern) {
@@ -152,7 +176,7 @@ final class IndexedContents implements Contents {
     long candidates =
         distinct <= Math.min(maxTuples, Indexes.SHORT_SCAN) && !isOfWholeTuples(pattern)
             ? distinct
-            : indexes.candidates(pattern).sizeUpTo(maxTuples + 1);
+            : candidates(pattern, Indexes.SHORT_SCAN).sizeUpTo(maxTuples + 1);
     if (candidates > maxTuples) {
       return OptionalLong.empty();
     }
@@ -166,8 +190,7 @@ final class IndexedContents implements Contents {
    */
   private OptionalLong measuredCost(Pattern pattern, int maxBytes) {
     var sizes = new LongSummaryStatistics();
-    indexes
-        .candidates(pattern)
+    candidates(pattern, Indexes.SHORT_SCAN)
         .visit(
             0,
             (_, name) -> {
@@ -181,7 +204,19 @@ final class IndexedContents implements Contents {
   }
 
   void extendIndex(ExtendIndex index, Slice slice) {
-    indexes.extend(index, this::listed, slice);
+    if (index.hasSorted()) {
+      sorted.extend(
+          index.getSorted(),
+          (from, visitor) ->
+              candidatesByName(
+                  Pattern.getDefaultInstance(),
+                  from.name(),
+                  1,
+                  (name, stored) -> visitor.test(new RowId(key, name), stored)),
+          slice);
+    } else {
+      indexes.extend(index, this::listed, slice);
+    }
   }
 
   void extendCounter(Pattern pattern, Slice slice) {
@@ -225,7 +260,7 @@ final class IndexedContents implements Contents {
       }
       return;
     }
-    indexes.candidates(pattern, maxProbed).visit(fromAge, (_, name) -> visitor.test(listed(name)));
+    candidates(pattern, maxProbed).visit(fromAge, (_, name) -> visitor.test(listed(name)));
   }
 
   @Override
@@ -236,9 +271,9 @@ final class IndexedContents implements Contents {
       store.scan(
           tuples.andRaw(from.bytes().toByteArray()).bytes(),
           tuples.end(),
-          (key, record) ->
+          (entry, record) ->
               visitor.test(
-                  TupleName.of(tuples.partsAfter(key).raw()),
+                  TupleName.of(tuples.partsAfter(entry).raw()),
                   Stored.parse(StoredTuple.parser(), record)));
       return;
     }
@@ -261,6 +296,7 @@ final class IndexedContents implements Contents {
             .setDistinct(distinct)
             .setHead(ages.head())
             .setLargestBytes(largestBytes)
+            .addAllSortedIndexes(sorted.records())
             .addAllCounters(counters.records()));
   }
 
@@ -270,6 +306,9 @@ final class IndexedContents implements Contents {
     store.put(tuples.andRaw(name).bytes(), stored.toByteArray());
     ages.add(stored.getAge(), name);
     indexes.add(stored, name);
+    if (!sorted.isEmpty()) {
+      sorted.add(new RowId(key, TupleName.of(name)), stored.getTuple(), stored.getAge());
+    }
   }
 
   private void remove(byte[] name, StoredTuple stored) {
@@ -278,6 +317,9 @@ final class IndexedContents implements Contents {
     store.delete(tuples.andRaw(name).bytes());
     ages.remove(stored.getAge());
     indexes.remove(stored);
+    if (!sorted.isEmpty()) {
+      sorted.remove(new RowId(key, TupleName.of(name)), stored.getTuple());
+    }
   }
 
   /**

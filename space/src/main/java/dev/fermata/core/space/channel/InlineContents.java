@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
@@ -56,6 +57,14 @@ final class InlineContents implements Contents {
   public @Nullable StoredTuple find(ByteString tuple) {
     int at = indexOf(tuple);
     return at < 0 ? null : oldestFirst.get(at);
+  }
+
+  @Override
+  public @Nullable StoredTuple find(TupleName name) {
+    return oldestFirst.stream()
+        .filter(stored -> TupleName.ofTuple(stored.getTuple()).equals(name))
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -17,7 +17,10 @@ public final class Tables {
   /** Channel, age: a tuple's name. */
   public static final Key AGES = Key.of(0x12);
 
-  /** Channel, index's number, field's value, age: a tuple's name. */
+  /**
+   * Channel, index's number, field's value, age: a tuple's name. The entries of a channel's {@link
+   * SortedIndex sorted indexes} are here too.
+   */
   static final Key INDEXES = Key.of(0x13);
 
   /** The age of the youngest tuple that there has been. */
@@ -34,6 +37,12 @@ public final class Tables {
 
   /** How many tickets have not ended. */
   static final Key LIVE_TICKETS = Key.of(0x18);
+
+  /** Channels' name, index's place, and then as {@link SortedIndex} has it: a tuple's age. */
+  public static final Key ACROSS_KEYS = Key.of(0x19);
+
+  /** Channels' name: its {@code StoredSortedIndexes}. */
+  static final Key NAMES_WITH_INDEXES = Key.of(0x1a);
 
   /** Attempt: its {@code Prepare}. */
   public static final Key HOLDS = Key.of(0x20);
@@ -69,10 +78,14 @@ public final class Tables {
     return INDEXES.end();
   }
 
-  /** The channel's key in an entry of one of those tables. */
+  /** The channel's key in an entry of one of those tables, or of {@link #ACROSS_KEYS}. */
   public static String channelKeyOf(byte[] entry) {
     var parts = CHANNELS.partsAfter(entry);
     var _ = parts.text();
+    if (entry[0] == ACROSS_KEYS.bytes()[0]) {
+      var _ = parts.number();
+      return SortedIndex.channelKeyIn(parts);
+    }
     return parts.text();
   }
 

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.tuple.RowId;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
@@ -47,6 +48,17 @@ final class FoundPage {
       continueAt(stored.getAge() + 1);
     }
     return !isFull();
+  }
+
+  /** Adds a tuple to a page that has an order, and so is filled by rows and not by copies. */
+  void addRow(StoredTuple stored) {
+    tuples.add(stored);
+    copies++;
+    bytes += stored.getTuple().size();
+  }
+
+  void continueAt(RowId row) {
+    next = row.cursor();
   }
 
   /** The next page is to begin at this age. */

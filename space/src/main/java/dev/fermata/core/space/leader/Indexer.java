@@ -1,5 +1,10 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.space.channel.SortedTuples;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Party;
+import dev.fermata.core.schema.Read;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
@@ -68,6 +73,7 @@ final class Indexer {
 
   private final Channels channels;
   private final ExtraPlaces extraPlaces;
+  private final SortedPlaces sortedPlaces;
   private final LaneScheduler scheduler;
   private final SpaceLeader.Host host;
 
@@ -83,8 +89,9 @@ final class Indexer {
   private boolean closed;
 
   Indexer(
-      Channels channels, ExtraPlaces extraPlaces, LaneScheduler scheduler, SpaceLeader.Host host) {
-    this.extraPlaces = extraPlaces;
+      Channels channels, DeadlineQueue deadlines, LaneScheduler scheduler, SpaceLeader.Host host) {
+    this.extraPlaces = new ExtraPlaces(channels, deadlines);
+    this.sortedPlaces = new SortedPlaces(channels.sorted, deadlines);
     this.channels = channels;
     this.scheduler = scheduler;
     this.host = host;
@@ -96,9 +103,11 @@ final class Indexer {
    */
   void whenReadyFor(SpaceRequest request, Runnable task, Consumer<Refusal> refuse) {
     var query = request.getRead().getQuery();
-    // A read does not wait for its index, and scans a page at a time until then. A read of every
-    // key starts no build.
-    if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
+    // A read does not wait for its index, and scans a page at a time until then. It asks for a
+    // sorted one only if that scan is long.
+    if (Ordering.isIn(query.getPattern()) || isLookUp(request.getRead())) {
+      sortedPlaces.use(query);
+    } else if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
       if (!builds.containsKey(query.getPattern().getChannel())) {
         buildForRead(query.getPattern());
       }
@@ -117,6 +126,38 @@ final class Indexer {
       long queuedMillis = request.getTurn().getWaitMillis();
       new Preparation(patterns, counts, mayQueue, queuedMillis, task, refuse).proceed();
     }
+  }
+
+  /** Whether a client looks for a field's value under every key. */
+  static boolean isLookUp(Read read) {
+    return read.getQuery().getEveryKey()
+        && read.getParty() == Party.CLIENTS
+        && read.getQuery().getPattern().getConditionsList().stream().anyMatch(Condition::hasEqual);
+  }
+
+  /** Starts to build the sorted index of a read, if there is room for it. */
+  void buildSortedFor(Query query) {
+    if (builds.size() < MAX_CHANNELS_FOR_READS) {
+      var _ = buildSorted(query, true);
+    }
+  }
+
+  private @Nullable Build buildSorted(Query query, boolean forRead) {
+    var step = sortedPlaces.stepFor(query, forRead);
+    var queued = step == null ? null : builds.get(step.getChannel());
+    if (step == null || (forRead && queued != null && queued.size() >= SortedTuples.PLACES)) {
+      return null;
+    }
+    return build(() -> channels.sorted.lacks(step) ? step : null);
+  }
+
+  private @Nullable Build buildIndexOf(Pattern pattern) {
+    if (!Ordering.isIn(pattern)) {
+      return build(() -> channels.lackingIndex(pattern, false));
+    }
+    var query = Query.newBuilder().setPattern(pattern).build();
+    sortedPlaces.use(query);
+    return buildSorted(query, false);
   }
 
   /** Starts a build that keeps only its field, since it outlasts the read and its large values. */
@@ -199,7 +240,7 @@ final class Indexer {
           scheduler.slice(ChannelHashes.of(pattern.getChannel()), this::proceed);
           return;
         }
-        var build = build(() -> channels.lackingIndex(pattern, false));
+        var build = buildIndexOf(pattern);
         if (build == null && counts && !hasExtraIndexes(pattern)) {
           return;
         }

@@ -1,5 +1,8 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.tuple.RowId;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
@@ -86,6 +89,9 @@ final class MatchFinder {
     if (find.getCountOnly()) {
       return total(pattern);
     }
+    if (Ordering.isIn(pattern)) {
+      return inOrder(find);
+    }
     boolean counts = !find.getReader().isEmpty();
     long from = counts ? fitting.skip(find) : FoundPage.ageOf(find.getAfter());
     var found = isSteerable(find) ? steered(find, from) : null;
@@ -106,6 +112,29 @@ final class MatchFinder {
     return rows.toBuilder().setTotal(all.copies()).setHash(all.hash()).build();
   }
 
+  private Found inOrder(Find find) {
+    var pattern = find.getPattern();
+    var matches = Patterns.matcher(pattern);
+    var page = new FoundPage(find);
+    var slice = slice();
+    space.channels.sorted.visit(
+        Query.newBuilder().setPattern(pattern).build(),
+        RowId.ofCursor(find.getAfter()),
+        Math.clamp(find.getCopies() + 1, 1, budgets.sliceTuples()),
+        (row, stored) -> {
+          if (page.isFull() || slice.isUsedUp()) {
+            page.continueAt(row);
+            return false;
+          }
+          slice.spend(stored == null ? 0 : stored.getTuple().size());
+          if (stored != null && matches.test(stored.getTuple())) {
+            page.addRow(stored);
+          }
+          return true;
+        });
+    return page.found(false);
+  }
+
   private Found total(Pattern pattern) {
     var found = Found.newBuilder().setTotal(space.channels.count(pattern));
     if (Patterns.isExact(pattern) && found.getTotal() > 0) {
@@ -121,7 +150,7 @@ final class MatchFinder {
 
   /** Returns the page if it has enough copies whichever holds commit, or else null. */
   @Nullable Found findDespiteHolds(Find find) {
-    if (find.getCountOnly() || find.getCopies() <= 0) {
+    if (find.getCountOnly() || find.getCopies() <= 0 || Ordering.isIn(find.getPattern())) {
       return null;
     }
     var channel = find.getPattern().getChannel();

@@ -1,5 +1,9 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.schema.StoredTuple;
+import dev.fermata.core.tuple.Ordering;
+import dev.fermata.core.tuple.RowId;
+import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Page;
@@ -10,7 +14,6 @@ import dev.fermata.core.schema.Row;
 import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
-import dev.fermata.core.space.channel.TupleName;
 import dev.fermata.core.space.leader.UndoSet.Copies;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
@@ -35,6 +38,7 @@ final class PageBuilder {
   private final Budgets budgets;
   private final Map<Long, Position> decisions;
   private final Predicate<ByteString> matches;
+  private final @Nullable Ordering ordering;
   private final RowId from;
   private final RecentDeltas.Walk later;
   private final UndoSet undo;
@@ -49,10 +53,19 @@ final class PageBuilder {
     this.budgets = budgets;
     this.matches = Patterns.matcher(query.getPattern());
     var cursor = RowId.ofCursor(read.getAfter());
-    var ownKey = query.getPattern().getChannel().getKeyBytes();
-    this.from = query.getEveryKey() ? cursor : new RowId(ownKey, cursor.name());
+    this.ordering = Ordering.of(query.getPattern());
+    this.from =
+        new RowId(
+            ordering == null ? ByteString.EMPTY : cursor.value(),
+            query.getEveryKey() ? cursor.key() : query.getPattern().getChannel().getKeyBytes(),
+            cursor.name());
     this.later = space.recent.above(read.getPosition(), query);
     this.undo = new UndoSet(from, budgets, read.getChangedOnly());
+  }
+
+  /** The first row that the page may have. */
+  RowId from() {
+    return from;
   }
 
   /**
@@ -73,11 +86,7 @@ final class PageBuilder {
     if (usesDecisions(read)) {
       addDecidedHolds();
     }
-    var slice = slice();
-    boolean sawAll =
-        read.getChangedOnly()
-            ? fillChanged()
-            : query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
+    boolean sawAll = fill(slice());
     var end = undo.end();
     if (sawAll && emitBefore(null) && end != null) {
       page.setNext(end.cursor());
@@ -108,7 +117,7 @@ final class PageBuilder {
                 for (var change : channelPart.changes()) {
                   if (matches.test(change.tuple())) {
                     undo.add(
-                        new RowId(from.key(), TupleName.ofTuple(change.tuple())),
+                        rowOf(from.key(), change.tuple()),
                         change.tuple(),
                         -change.amount());
                   }
@@ -141,12 +150,27 @@ final class PageBuilder {
     sums.forEach(
         (changed, sum) -> {
           if ((sum != 0 || read.getChangedOnly()) && matches.test(changed.tuple)) {
-            var row =
-                new RowId(ByteString.copyFromUtf8(changed.key), TupleName.ofTuple(changed.tuple));
+            var row = rowOf(ByteString.copyFromUtf8(changed.key), changed.tuple);
             undo.add(row, changed.tuple, sum);
           }
         });
     return done;
+  }
+
+  /** Returns whether it got past the last stored tuple. */
+  private boolean fill(Slice slice) {
+    if (read.getChangedOnly()) {
+      return fillChanged();
+    } else if (ordering != null || (query.getEveryKey() && space.channels.sorted.canList(query))) {
+      space.channels.sorted.visit(
+          query, from, read.getLimit() + 1, (row, stored) -> examine(row, stored, slice));
+      return page.getNext().isEmpty();
+    }
+    return query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);
+  }
+
+  private RowId rowOf(ByteString key, ByteString tuple) {
+    return ordering == null ? new RowId(key, TupleName.ofTuple(tuple)) : ordering.rowOf(key, tuple);
   }
 
   /** Adds the present copies of the tuples in the undo set, and of no others. */
@@ -192,19 +216,21 @@ final class PageBuilder {
         pattern,
         first.name(),
         2 * budgets.sliceTuples(),
-        (name, stored) -> {
-          var row = new RowId(first.key(), name);
-          if (slice.isUsedUp() || !undo.covers(row)) {
-            return stopAt(row);
-          }
-          slice.spend(stored.getTuple().size());
-          if (!matches.test(stored.getTuple())) {
-            return true;
-          }
-          undo.rows.merge(row, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
-          return emitBefore(row) && emitFirst();
-        });
+        (name, stored) -> examine(new RowId(first.key(), name), stored, slice));
     return page.getNext().isEmpty();
+  }
+
+  /** Adds a candidate if it matches. Returns whether the page goes on. */
+  private boolean examine(RowId row, @Nullable StoredTuple stored, Slice slice) {
+    if (slice.isUsedUp() || !undo.covers(row)) {
+      return stopAt(row);
+    }
+    slice.spend(stored == null ? 0 : stored.getTuple().size());
+    if (stored == null || !matches.test(stored.getTuple())) {
+      return true;
+    }
+    undo.rows.merge(row, new Copies(stored.getTuple(), stored.getCount()), Copies::plus);
+    return emitBefore(row) && emitFirst();
   }
 
   /** Ends the page before this row, or at the end of the undo set if that is earlier. */

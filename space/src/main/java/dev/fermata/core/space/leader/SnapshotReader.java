@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.tuple.Ordering;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -105,6 +106,7 @@ final class SnapshotReader {
   private final DeadlineQueue deadlines;
   private final LaneScheduler scheduler;
   private final TimestampCache timestampCache;
+  private final Indexer indexer;
   private final Consumer<Runnable> confirm;
 
   /** The positions of the commits that are not applied yet, by the number of their hold. */
@@ -119,7 +121,9 @@ final class SnapshotReader {
       DeadlineQueue deadlines,
       LaneScheduler scheduler,
       TimestampCache timestampCache,
+      Indexer indexer,
       Consumer<Runnable> confirm) {
+    this.indexer = indexer;
     this.confirm = confirm;
     this.scheduler = scheduler;
     this.space = space;
@@ -140,7 +144,6 @@ final class SnapshotReader {
 
   void read(Read read, long timeoutMillis, Consumer<Page> reply) {
     timestampCache.read(read);
-    var pageBuilder = new PageBuilder(space, read, scheduler.budgets(), decisions);
     LongPredicate known = PageBuilder.usesDecisions(read) ? decisions::containsKey : _ -> false;
     scan(
         new Scan<>(
@@ -149,10 +152,32 @@ final class SnapshotReader {
             read.getParty(),
             read.getQuery(),
             deadline(timeoutMillis),
-            pageBuilder::advance,
+            slicesOf(read),
             reply,
             PAGE_REFUSED),
         () -> reply.accept(Page.newBuilder().setHeldUp(true).build()));
+  }
+
+  private Supplier<@Nullable Page> slicesOf(Read read) {
+    var budgets = scheduler.budgets();
+    if (Ordering.isIn(read.getQuery().getPattern())) {
+      Runnable wantsIndex = () -> indexer.buildSortedFor(read.getQuery());
+      return new SortedPageBuilder(space, read, budgets, decisions, wantsIndex)::advance;
+    }
+    var builder = new PageBuilder(space, read, budgets, decisions);
+    if (!Indexer.isLookUp(read)) {
+      return builder::advance;
+    }
+    return () -> {
+      var page = builder.advance();
+      // An index costs each put a write, so it is built only if most of a slice was read in vain.
+      if (page != null
+          && !page.getNext().isEmpty()
+          && page.getRowsCount() < Math.min(read.getLimit(), budgets.sliceTuples() / 2)) {
+        indexer.buildSortedFor(read.getQuery());
+      }
+      return page;
+    };
   }
 
   /** A page of the change feed is a read of every key of its channel. */

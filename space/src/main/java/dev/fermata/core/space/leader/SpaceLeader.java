@@ -92,11 +92,11 @@ public final class SpaceLeader {
     this.host = host;
     this.deadlines = new DeadlineQueue(loop);
     this.indexer =
-        new Indexer(space.channels, new ExtraPlaces(space.channels, deadlines), scheduler, host);
+        new Indexer(space.channels, deadlines, scheduler, host);
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader =
-        new SnapshotReader(space, deadlines, scheduler, timestampCache, host::confirm);
+        new SnapshotReader(space, deadlines, scheduler, timestampCache, indexer, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
     this.freeCopyWaiters = new FreeCopyWaiters(deadlines, loop.random(), finder::mayHaveFreeCopies);
     this.watchers =

@@ -1,7 +1,6 @@
-package dev.fermata.core.space.channel;
+package dev.fermata.core.tuple;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.tuple.Digests;
 import java.util.Arrays;
 
 /**
@@ -20,7 +19,7 @@ public record TupleName(ByteString bytes) implements Comparable<TupleName> {
     return new TupleName(Digests.sha256(tuple));
   }
 
-  static TupleName of(byte[] bytes) {
+  public static TupleName of(byte[] bytes) {
     return new TupleName(ByteString.copyFrom(bytes));
   }
 

@@ -1,0 +1,68 @@
+package dev.fermata.core.space.leader;
+
+import dev.fermata.core.port.timing.ShardTimings;
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ExtendIndex;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.SortedFields;
+import dev.fermata.core.space.channel.SortedTuples;
+import dev.fermata.core.tuple.Digests;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the place of a new sorted index. Once all are taken, it replaces the one that was used
+ * longest ago. A client's read replaces only one that is idle, and otherwise scans.
+ */
+final class SortedPlaces {
+  private static final int MAX_REMEMBERED = 8_192;
+
+  /** An index's fields are part of its channel's record, so larger ones get no index. */
+  private static final int MAX_FIELDS_BYTES = 16 << 10;
+
+  private final SortedTuples sorted;
+  private final DeadlineQueue deadlines;
+
+  /** When each index was last used, by the digest of its step. */
+  private final SequencedMap<ByteString, Long> usedAt = new LinkedHashMap<>();
+
+  SortedPlaces(SortedTuples sorted, DeadlineQueue deadlines) {
+    this.sorted = sorted;
+    this.deadlines = deadlines;
+  }
+
+  void use(Query query) {
+    usedAt.putLast(digestOf(SortedTuples.stepFor(query)), deadlines.millis());
+    if (usedAt.size() > MAX_REMEMBERED) {
+      usedAt.pollFirstEntry();
+    }
+  }
+
+  /** Returns null if the query needs no index, or can have none. */
+  @Nullable ExtendIndex stepFor(Query query, boolean forRead) {
+    var step = SortedTuples.stepFor(query);
+    if (sorted.canList(query) || step.getSorted().getSerializedSize() > MAX_FIELDS_BYTES) {
+      return null;
+    } else if (sorted.lacks(step)) {
+      return step;
+    }
+    long idleSince = deadlines.millis() - ShardTimings.IDLE_INDEX_MILLIS;
+    return sorted.rivalsOf(step).stream()
+        .min(Comparator.comparingLong(fields -> usedAt(step, fields)))
+        .filter(fields -> !forRead || usedAt(step, fields) < idleSince)
+        .map(fields -> step.toBuilder().setSorted(step.getSorted().toBuilder().setReplaces(fields)))
+        .map(ExtendIndex.Builder::build)
+        .orElse(null);
+  }
+
+  private long usedAt(ExtendIndex step, SortedFields rival) {
+    var ofRival = step.toBuilder().setSorted(step.getSorted().toBuilder().setFields(rival));
+    return usedAt.getOrDefault(digestOf(ofRival.build()), Long.MIN_VALUE);
+  }
+
+  private static ByteString digestOf(ExtendIndex step) {
+    return Digests.sha256(step.toByteString());
+  }
+}
