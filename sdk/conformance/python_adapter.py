@@ -84,6 +84,13 @@ class Adapter:
     async def read(self, name):
         return (await self.client.read({"channel": name}))["results"][0]
 
+    async def page(self, name, id=None):
+        query = {"channel": name, "where": {"n": {"below": 3_000}}, "order": "-n"}
+        return await self.client.page(query, limit=4, after=id)
+
+    async def count(self, name):
+        return await self.client.count(state="running", labels={"group": name})
+
     async def list(self, name):
         return [status["id"] async for status in self.client.list(state="running", labels={"group": name}, limit=2)]
 

@@ -58,6 +58,7 @@ def test_a_list_follows_its_pages(client, id):
     for each in ids:
         client.do("start", id=each, name="listen", value=text(f"{client.language} & co"))
     await_that(lambda: set(client.do("list", name=f"{client.language} & co")) == ids)
+    assert client.do("count", name=f"{client.language} & co") == len(ids)
 
 
 def test_transactions_reads_and_the_change_feed(client, id, nodes):
@@ -82,6 +83,15 @@ def many_rows(nodes):
 
 def test_a_read_follows_its_pages(client, many_rows):
     assert len({(row["key"], row["tuple"]["n"]) for row in client.do("read", name="many")}) == many_rows
+
+
+def test_an_ordered_read_gives_one_page_after_another(client, many_rows):
+    first = client.do("page", name="many")
+    second = client.do("page", name="many", id=first["next"])
+
+    rows = [(row["tuple"]["n"], row["key"]) for row in first["rows"] + second["rows"]]
+    assert rows == [(n, key) for n in (2_999, 2_998, 2_997) for key in "012"][:8]
+    assert second["position"] == first["position"]
 
 
 def test_a_lost_response_is_repeated_with_the_same_bytes(client, id, proxies):

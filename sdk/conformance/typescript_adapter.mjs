@@ -59,6 +59,9 @@ const ops = {
   ask: ({ id, name, value }) => client.ask(id, "inbox", name, value),
   transact: async ({ id, value }) => (await client.transact(id, value)).state,
   read: async ({ name }) => (await client.read([{ channel: name }])).results[0],
+  page: ({ name, id }) =>
+    client.page({ channel: name, where: { n: { below: 3000 } }, order: "-n" }, { limit: 4, after: id }),
+  count: ({ name }) => client.count({ state: "running", labels: { group: name } }),
   list: async ({ name }) => {
     const ids = [];
     for await (const status of client.list({ state: "running", labels: { group: name }, limit: 2 }))

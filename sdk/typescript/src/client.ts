@@ -16,7 +16,7 @@ export type Query = Body<"read">["queries"][number];
 
 export type Filter = Omit<
   NonNullable<operations["listWorkflows"]["parameters"]["query"]>,
-  "after" | "label" | "partial"
+  "after" | "count" | "label" | "partial"
 > & {
   labels?: Record<string, string>;
 };
@@ -31,6 +31,13 @@ export interface Row<Tuple = Record<string, unknown>> {
 export interface Snapshot<Tuple = Record<string, unknown>> {
   position: string;
   results: Row<Tuple>[][];
+}
+
+/** One page of a query's rows. Its `next` is null after the last, and otherwise lasts at least 30 s. */
+export interface RowPage<Tuple = Record<string, unknown>> {
+  position: string;
+  rows: Row<Tuple>[];
+  next: string | null;
 }
 
 export interface ChangePage<Tuple = Record<string, unknown>> {
@@ -144,12 +151,38 @@ export class Client {
     } while (after !== null);
   }
 
+  /** Reads one page of a query's rows, in its order. Only the last is short. `after` is the `next` of the one before. */
+  async page<Tuple = Record<string, unknown>>(
+    query: Query,
+    { limit, after = null, signal }: Abortable & { limit: number; after?: string | null },
+  ): Promise<RowPage<Tuple>> {
+    const page: RowPage<Tuple> = { position: "", rows: [], next: after };
+    do {
+      const body: Body<"read"> = { queries: [query], limit: limit - page.rows.length, after: page.next };
+      const part: Snapshot<Tuple> & { next: string | null } = await this.#ask({
+        method: "POST",
+        path: "/v1/reads",
+        body,
+        signal,
+      });
+      page.position = part.position;
+      page.rows.push(...part.results[0]!);
+      page.next = part.next;
+    } while (page.next !== null && page.rows.length < limit);
+    return page;
+  }
+
+  /** How many workflows a list has. It is refused if those are over 100,000. */
+  async count({ labels = {}, ...filter }: Filter = {}, { signal }: Abortable = {}): Promise<number> {
+    const query = { ...filter, ...byLabel(labels), count: true, limit: 1 };
+    return (await this.#ask<{ count: number }>({ method: "GET", path: "/v1/workflows", query, signal })).count;
+  }
+
   /** Lists workflows, without their results. It is no snapshot. */
   async *list({ labels = {}, ...filter }: Filter = {}, { signal }: Abortable = {}): AsyncGenerator<Status> {
-    const byLabel = Object.fromEntries(Object.entries(labels).map(([name, value]) => [`label.${name}`, value]));
     let after: string | undefined;
     do {
-      const query = { ...filter, ...byLabel, after };
+      const query = { ...filter, ...byLabel(labels), after };
       const page: { workflows: Status[]; next: string | null } = await this.#ask({
         method: "GET",
         path: "/v1/workflows",
@@ -217,6 +250,10 @@ export class Client {
   async #ask<T>(ask: Ask): Promise<T> {
     return (await this.#nodes.ask<T>(ask)).body;
   }
+}
+
+function byLabel(labels: Record<string, string>): Record<string, string> {
+  return Object.fromEntries(Object.entries(labels).map(([name, value]) => [`label.${name}`, value]));
 }
 
 function workflow(id: string): string {

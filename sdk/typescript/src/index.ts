@@ -1,5 +1,5 @@
 export { Client } from "./client.js";
-export type { Abortable, ChangePage, Filter, Query, Row, Snapshot, Status, Transaction } from "./client.js";
+export type { Abortable, ChangePage, Filter, Query, Row, RowPage, Snapshot, Status, Transaction } from "./client.js";
 export { AttemptFailedError, RefusedError, UnknownOutcomeError, WorkflowAbortedError } from "./errors.js";
 export { timedId } from "./ids.js";
 export { Decimal, fromJson, toJson } from "./json.js";

@@ -6,7 +6,7 @@ from ._errors import AttemptFailedError, RefusedError, UnknownOutcomeError, Work
 from ._ids import timed_id
 from ._json import from_json, to_json
 from ._service import Call, Service
-from ._types import Change, ChangePage, Put, Query, Row, Snapshot, Status, Take
+from ._types import Change, ChangePage, Is, Put, Query, Row, RowPage, Snapshot, Status, Take
 from ._worker import Worker
 
 __all__ = [
@@ -15,10 +15,12 @@ __all__ = [
     "Change",
     "ChangePage",
     "Client",
+    "Is",
     "Put",
     "Query",
     "RefusedError",
     "Row",
+    "RowPage",
     "Service",
     "Snapshot",
     "Status",

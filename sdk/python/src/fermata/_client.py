@@ -5,7 +5,7 @@ from typing import Any, cast
 from ._errors import RefusedError, WorkflowAbortedError
 from ._nodes import LONG_POLL_SECONDS, Nodes, segment
 from ._service import Service
-from ._types import ChangePage, Put, Query, Snapshot, Status, Take
+from ._types import ChangePage, Put, Query, RowPage, Snapshot, Status, Take
 from ._worker import Worker
 
 
@@ -120,11 +120,27 @@ class Client:
             if (after := page["next"]) is None:
                 return
 
+    async def page(self, query: Query, *, limit: int, after: str | None = None) -> RowPage:
+        """Reads one page of a query's rows, in its order. Only the last is short. `after` is the `next` before it."""
+        page = RowPage(position="", rows=[], next=after)
+        while True:
+            body = {"queries": [query], "limit": limit - len(page["rows"]), "after": page["next"]}
+            _, part = await self._nodes.ask("POST", "/v1/reads", body)
+            page = RowPage(position=part["position"], rows=page["rows"] + part["results"][0], next=part["next"])
+            if page["next"] is None or len(page["rows"]) >= limit:
+                return page
+
+    async def count(self, *, labels: Mapping[str, str] | None = None, **filters: str | int | bool) -> int:
+        """How many workflows a list has. It is refused if those are over 100,000."""
+        query = {**filters, **_by_label(labels), "count": True, "limit": 1}
+        _, page = await self._nodes.ask("GET", "/v1/workflows", query=query)
+        return cast(int, page["count"])
+
     async def list(
         self, *, labels: Mapping[str, str] | None = None, **filters: str | int | bool
     ) -> AsyncIterator[Status]:
         """Lists workflows, without their results. The filters are those of `GET /v1/workflows`, such as `state`."""
-        query = {**filters, **{f"label.{name}": value for name, value in (labels or {}).items()}}
+        query = {**filters, **_by_label(labels)}
         while True:
             _, page = await self._nodes.ask("GET", "/v1/workflows", query=query)
             for status in page["workflows"]:
@@ -161,6 +177,10 @@ class Client:
                 return status["result"]
             if status["state"] == "aborted":
                 raise WorkflowAbortedError(status)
+
+
+def _by_label(labels: Mapping[str, str] | None) -> dict[str, str]:
+    return {f"label.{name}": value for name, value in (labels or {}).items()}
 
 
 def _workflow(id: str) -> str:

@@ -1,5 +1,6 @@
 """The documents of the HTTP API. They are plain dictionaries, so a field that is not listed here is still there."""
 
+from collections.abc import Sequence
 from typing import Any, Literal, NotRequired, TypedDict
 
 Object = dict[str, Any]
@@ -29,12 +30,28 @@ class Status(TypedDict):
     afterCommit: NotRequired[AfterCommit]
 
 
+class Is(TypedDict, total=False):
+    """Tests of one field. The bounds are all numbers, or all strings or times."""
+
+    equal: Any
+    atLeast: Any
+    above: Any
+    atMost: Any
+    below: Any
+    between: Sequence[Any]
+
+
 class Query(TypedDict):
-    """Without a key it means every key of the channel, and without a match every tuple."""
+    """Without a key it means every key of the channel, and without a match every tuple.
+
+    `order` names a field, with a minus sign before it for the highest value first.
+    """
 
     channel: str
     key: NotRequired[str]
     match: NotRequired[Object]
+    where: NotRequired[dict[str, Is]]
+    order: NotRequired[str]
     namespace: NotRequired[str]
 
 
@@ -65,6 +82,14 @@ class Snapshot(TypedDict):
 
     position: str
     results: list[list[Row]]
+
+
+class RowPage(TypedDict):
+    """One page of a query's rows. Its `next` is None after the last, and otherwise lasts at least 30 s."""
+
+    position: str
+    rows: list[Row]
+    next: str | None
 
 
 class Change(Row):

@@ -1,5 +1,6 @@
 package dev.fermata.client;
 
+import java.util.function.Supplier;
 import static dev.fermata.client.Requests.TO_ANSWER;
 import static dev.fermata.client.Requests.encode;
 
@@ -278,6 +279,22 @@ public final class AsyncClient {
         all -> !pages.hasNext());
   }
 
+  /** Reads one page of a query's rows. See {@link Client#read(Query, int, String)}. */
+  public CompletableFuture<RowPage> read(Query query, int limit, @Nullable String after) {
+    var pages = new Pages(List.of(query), null);
+    pages.after = after;
+    var rows = new ArrayList<Row>();
+    Supplier<CompletableFuture<RowPage>> more =
+        () ->
+            Futures.map(
+                pages.next(limit - rows.size()),
+                page -> {
+                  rows.addAll(page.results().get(0));
+                  return new RowPage(page.position(), rows, pages.after);
+                });
+    return Futures.repeat(more.get(), more, page -> !pages.hasNext() || rows.size() >= limit);
+  }
+
   Pages pages(Query... queries) {
     return new Pages(List.of(queries), null);
   }
@@ -345,10 +362,14 @@ public final class AsyncClient {
     }
 
     CompletableFuture<Snapshot> next() {
+      return next(PAGE_ROWS);
+    }
+
+    CompletableFuture<Snapshot> next(int rows) {
       Record read =
           at == null || after != null
-              ? new Read(queries, PAGE_ROWS, after)
-              : new ReadAt(queries, PAGE_ROWS, at);
+              ? new Read(queries, rows, after)
+              : new ReadAt(queries, rows, at);
       var sender = after == null ? requests : later.requests;
       var page = sender.askAsync(null, "POST", "/v1/reads", read, TO_ANSWER, Page.class);
       return Futures.map(page, this::turn);

@@ -199,6 +199,16 @@ public final class Client implements AutoCloseable {
   }
 
   /**
+   * Reads one page of a query's rows, in its order. Only the last page is short.
+   *
+   * @param limit from 1 to 10,000
+   * @param after the {@code next} of the page before, or null for the first page of a new snapshot
+   */
+  public RowPage read(Query query, int limit, @Nullable String after) {
+    return block(async.read(query, limit, after));
+  }
+
+  /**
    * Like {@link #read(Query...)}, for more rows than fit into memory. Each page is fetched when it
    * is asked for. There is at least one, and all have the same position.
    */
@@ -305,6 +315,12 @@ public final class Client implements AutoCloseable {
     return requests.ask("GET", path, null, TO_ANSWER, WorkflowPage.class);
   }
 
+  /** How many workflows the list has. It is refused with 400 if those are over 100,000. */
+  public long count(Filter filter) {
+    var path = listPath(filter, 1, null) + "&count=true";
+    return requests.ask("GET", path, null, TO_ANSWER, JsonNode.class).path("count").asLong();
+  }
+
   private static String listPath(Filter filter, int limit, @Nullable String after) {
     return "/v1/workflows?limit="
         + limit
@@ -319,6 +335,7 @@ public final class Client implements AutoCloseable {
         + parameter("program", filter.program())
         + parameter("since", Objects.toString(filter.since(), null))
         + parameter("until", Objects.toString(filter.until(), null))
+        + parameter("order", filter.order())
         + parameter("after", after);
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param since they were started at this time or later
  * @param until they were started before this time
  * @param labels they have all of these
+ * @param order as {@code GET /v1/workflows} takes it, such as {@code label.due}; null for the usual
  */
 public record Filter(
     @Nullable String state,
@@ -26,11 +27,26 @@ public record Filter(
     @Nullable String program,
     @Nullable Instant since,
     @Nullable Instant until,
-    List<Label> labels) {
+    List<Label> labels,
+    @Nullable String order) {
 
   /** Copies the labels. */
   public Filter {
     labels = List.copyOf(labels);
+  }
+
+  /** Lists in the usual order. */
+  public Filter(
+      @Nullable String state,
+      @Nullable String type,
+      @Nullable String prefix,
+      boolean paused,
+      @Nullable String reason,
+      @Nullable String program,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      List<Label> labels) {
+    this(state, type, prefix, paused, reason, program, since, until, labels, null);
   }
 
   /** Selects by state, type and prefix alone. */
@@ -46,26 +62,36 @@ public record Filter(
   /** Keeps those that also have this label. They are then listed newest first. */
   public Filter withLabel(String name, String value) {
     var more = Stream.concat(labels.stream(), Stream.of(new Label(name, value))).toList();
-    return new Filter(state, type, prefix, paused, reason, program, since, until, more);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, more, order);
+  }
+
+  /** Lists them by this label, the lowest value first, and those without it last. */
+  public Filter ascending(String label) {
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, "label." + label);
+  }
+
+  /** Lists them by this label, the highest value first, and those without it last. */
+  public Filter descending(String label) {
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, "-label." + label);
   }
 
   /** Leaves out the workflows that are not paused. */
   public Filter onlyPaused() {
-    return new Filter(state, type, prefix, true, reason, program, since, until, labels);
+    return new Filter(state, type, prefix, true, reason, program, since, until, labels, order);
   }
 
   /** Keeps those that were aborted or are paused for this reason. */
   public Filter withReason(@Nullable String reason) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, order);
   }
 
   /** Keeps the running workflows whose program has a hash that begins so. */
   public Filter withProgram(@Nullable String program) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, order);
   }
 
   /** Keeps those that were started at {@code since} or later, and before {@code until}. */
   public Filter startedBetween(@Nullable Instant since, @Nullable Instant until) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until, labels);
+    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, order);
   }
 }

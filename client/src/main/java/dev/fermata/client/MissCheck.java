@@ -58,11 +58,11 @@ final class MissCheck {
   }
 
   List<Query> queries() {
-    return searches.keySet().stream().map(Search::query).toList();
+    return searches.keySet().stream().map(search -> search.query.literally()).toList();
   }
 
   List<Query> queriesOfOthers() {
-    return others.stream().map(PlainTake::query).toList();
+    return others.stream().map(take -> take.query.literally()).toList();
   }
 
   boolean isAnotherShortIn(Snapshot ofOthers) {

@@ -1,5 +1,9 @@
 package dev.fermata.testkit;
 
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import dev.fermata.core.inspect.Coverage;
+import dev.fermata.core.inspect.LabelOrder;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -288,12 +292,31 @@ public final class TestCluster {
     return running(Browse.newBuilder().addLabels(Labels.of(name, value)));
   }
 
+  /**
+   * The same in the order of another label, as an inbox has them.
+   *
+   * @param order that label's name, with a minus sign before it for the highest value first
+   */
+  public List<String> labelled(String name, String value, String order) {
+    boolean descends = order.startsWith("-");
+    var byLabel = new LabelOrder(order.substring(descends ? 1 : 0), descends);
+    return running(
+        Browse.newBuilder().addLabels(Labels.of(name, value)),
+        (browse, then) ->
+            cluster.lane().inspector().listWhole(browse, byLabel, Coverage.ALL_SHARDS, then));
+  }
+
   /** The ids of the workflows that are paused, newest first. */
   public List<String> paused() {
     return running(Browse.newBuilder().setPaused(true));
   }
 
   private List<String> running(Browse.Builder browse) {
+    return running(browse, (page, then) -> cluster.lane().inspector().list(page, then));
+  }
+
+  private List<String> running(
+      Browse.Builder browse, BiConsumer<Browse, Consumer<Outcome<Page>>> list) {
     time.settle();
     browse
         .setNamespace(namespace.name())
@@ -302,7 +325,7 @@ public final class TestCluster {
         .setLimit(PAGE_WORKFLOWS);
     var found = new ArrayList<String>();
     while (true) {
-      Page page = cluster.done(then -> cluster.lane().inspector().list(browse.build(), then));
+      Page page = cluster.done(then -> list.accept(browse.build(), then));
       page.workflows().forEach(status -> found.add(Namespace.localName(status.getWorkflow())));
       if (page.next() == null) {
         return found;

@@ -26,6 +26,8 @@ import picocli.CommandLine.TypeConversionException;
     footer = {
       "%nExamples:",
       "  fermata list --state running --label approver=dana",
+      "  fermata list --state running --label approver=dana --order label.due",
+      "  fermata list --state running --label approver=dana --count",
       "  fermata list --paused --type purchase",
       "  fermata list --reason sold-out --since 2h"
     })
@@ -90,6 +92,14 @@ public final class ListCommand implements Callable<Integer> {
       description = "Started before then.")
   private @Nullable Instant until;
 
+  @Option(
+      names = "--order",
+      description = "newest, id, label.NAME, or -label.NAME for the highest value first.")
+  private @Nullable String order;
+
+  @Option(names = "--count", description = "Only print how many there are.")
+  private boolean count;
+
   @Option(names = "--limit", description = "How many at most.")
   private int limit = 100;
 
@@ -99,10 +109,13 @@ public final class ListCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      var workflows =
-          new Listing(
-              client,
-              new Filter(state, type, prefix, paused, reason, program, since, until, labels));
+      var filter =
+          new Filter(state, type, prefix, paused, reason, program, since, until, labels, order);
+      if (count) {
+        output.print(client.count(filter), String::valueOf);
+        return 0;
+      }
+      var workflows = new Listing(client, filter);
       var found = new ArrayList<JsonNode>();
       while (workflows.hasMore() && found.size() <= limit) {
         found.addAll(workflows.nextPage());

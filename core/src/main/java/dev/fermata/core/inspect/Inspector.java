@@ -1,5 +1,8 @@
 package dev.fermata.core.inspect;
 
+import dev.fermata.core.schema.Status;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ProgramLoader;
@@ -35,6 +38,12 @@ public final class Inspector {
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
   private static final long MAX_INSPECTED_EVENTS = 20_000;
 
+  /** The most workflows that a list may have if it is counted, or sorted by a label. */
+  public static final int MAX_WHOLE_LIST = 100_000;
+
+  private static final String NOT_A_CURSOR =
+      "'after' must be the 'next' of a page in the same order.";
+
   private final Router router;
   private final Loop loop;
   private final ProgramLoader programLoader;
@@ -56,8 +65,7 @@ public final class Inspector {
 
   public void list(Browse browse, Coverage coverage, Consumer<Outcome<Page>> then) {
     if (!WorkflowListing.hasValidCursor(browse)) {
-      var why = "'after' must be the 'next' of a page in the same order.";
-      then.accept(new Outcome.Refused<>(Why.INVALID, why));
+      then.accept(new Outcome.Refused<>(Why.INVALID, NOT_A_CURSOR));
       return;
     }
     list(browse, coverage, shareOf(browse.getLimit()), then);
@@ -66,7 +74,7 @@ public final class Inspector {
   /** Asks each shard for so many, and again for a whole page if that was too few. */
   private void list(Browse browse, Coverage coverage, int ofEach, Consumer<Outcome<Page>> then) {
     askAllShards(
-        browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.INTERNAL,
+        askerOf(browse),
         InspectRequest.newBuilder().setBrowse(browse.toBuilder().setLimit(ofEach)),
         loop.timings().request().listTimeoutMillis,
         coverage,
@@ -82,6 +90,63 @@ public final class Inspector {
             case Outcome.Unknown<?>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
           }
         });
+  }
+
+  /**
+   * Reads the whole list, to count it and to give one page of it.
+   *
+   * @param order null for the order that {@code browse} names
+   */
+  public void listWhole(
+      Browse browse, @Nullable LabelOrder order, Coverage coverage, Consumer<Outcome<Page>> then) {
+    var after = browse.getAfter();
+    if (!(order == null ? WorkflowListing.hasValidCursor(browse) : LabelOrder.isCursor(after))) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, NOT_A_CURSOR));
+      return;
+    }
+    Function<Status, String> place =
+        order == null ? status -> WorkflowListing.placeOf(status, browse) : order::placeOf;
+    readOn(
+        browse.toBuilder().clearAfter().setLimit(WorkflowListing.MAX_RECORDS).build(),
+        new WholeList(place, after, Math.max(1, browse.getLimit())),
+        coverage,
+        loop.millis() + loop.timings().request().timeoutMillis,
+        then);
+  }
+
+  /** Each page takes a turn of its own, so a long list holds up no other. */
+  private void readOn(
+      Browse rest, WholeList list, Coverage coverage, long deadline, Consumer<Outcome<Page>> then) {
+    askAllShards(
+        askerOf(rest),
+        InspectRequest.newBuilder().setBrowse(rest),
+        loop.timings().request().listTimeoutMillis,
+        coverage,
+        result -> Page.merge(result, rest, Integer.MAX_VALUE),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Done<Page>(var page))) {
+            then.accept(outcome);
+            return;
+          }
+          list.add(page);
+          var narrow = " Narrow it, by a label or a state.";
+          if (list.count() > MAX_WHOLE_LIST) {
+            var why = "Only a list of up to %,d workflows can be counted or sorted by a label.";
+            then.accept(
+                new Outcome.Refused<>(
+                    Why.INVALID, String.format(Locale.ROOT, why, MAX_WHOLE_LIST) + narrow));
+          } else if (page.next() == null) {
+            then.accept(new Outcome.Done<>(list.page()));
+          } else if (loop.millis() >= deadline) {
+            then.accept(new Outcome.Unknown<>("The whole list was not read in time." + narrow));
+          } else {
+            readOn(rest.toBuilder().setAfter(page.next()).build(), list, coverage, deadline, then);
+          }
+        });
+  }
+
+  private static Namespace askerOf(Browse browse) {
+    return browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.INTERNAL;
   }
 
   /**

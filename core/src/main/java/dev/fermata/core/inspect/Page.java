@@ -1,5 +1,6 @@
 package dev.fermata.core.inspect;
 
+import java.util.OptionalLong;
 import static dev.fermata.core.home.state.WorkflowListing.ID_ORDER;
 
 import dev.fermata.core.home.state.WorkflowListing;
@@ -20,12 +21,18 @@ import org.jspecify.annotations.Nullable;
  * @param next the cursor for the next page, which may be set even after an empty page; null after
  *     the last
  * @param silent the shards whose workflows are missing, which only {@link Coverage#PARTIAL} allows
+ * @param count how many workflows all pages have together, if the whole list was read
  */
-public record Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
+public record Page(
+    List<Status> workflows, @Nullable String next, List<Integer> silent, OptionalLong count) {
+
+  private Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
+    this(workflows, next, silent, OptionalLong.empty());
+  }
 
   /** Returns empty if the page is short because a shard was asked for too few. */
   static Optional<Page> of(ScatterGather.Result result, Browse browse, int ofEach) {
-    var page = merge(result, browse);
+    var page = merge(result, browse, browse.getLimit());
     boolean wasTooFew =
         ofEach < browse.getLimit()
             && page.workflows.size() < browse.getLimit()
@@ -38,8 +45,7 @@ public record Page(List<Status> workflows, @Nullable String next, List<Integer> 
    * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is
    * skipped.
    */
-  private static Page merge(ScatterGather.Result result, Browse browse) {
-    int limit = browse.getLimit();
+  static Page merge(ScatterGather.Result result, Browse browse, int limit) {
     Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);
     var pages = result.answers().values().stream().map(InspectResponse::getBrowsed).toList();
     var horizon =

@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.core.tuple.ClientQueries;
 import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -17,7 +18,6 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.view.Stamps;
 import io.netty.util.AsciiString;
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientRoutes {
   private static final int DEFAULT_ROWS = 1_000;
   private static final AsciiString TRACE = AsciiString.cached("traceparent");
+
+  private static final List<String> QUERY_FIELDS =
+      List.of("channel", "key", "match", "where", "order", "namespace");
 
   private record StartForm(String type, ByteString input) {
     static StartForm of(ByteString body) {
@@ -44,7 +47,7 @@ final class ClientRoutes {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
       var queries =
           form
-              .objects("queries", "A query", List.of("channel", "key", "match", "namespace"))
+              .objects("queries", "A query", QUERY_FIELDS)
               .stream()
               .map(query -> query(tenant, query))
               .toList();
@@ -150,7 +153,11 @@ final class ClientRoutes {
             form.text("channel"),
             form.has("key") ? form.text("key") : "");
     var pattern =
-        form.has("match") ? Patterns.ofMatch(channel, form.value("match")) : Patterns.any(channel);
+        ClientQueries.pattern(
+            channel,
+            form.has("match") ? form.value("match") : null,
+            form.has("where") ? form.value("where") : null,
+            form.optionalText("order"));
     return Query.newBuilder().setPattern(pattern).setEveryKey(!form.has("key")).build();
   }
 

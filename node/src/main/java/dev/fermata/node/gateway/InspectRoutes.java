@@ -1,5 +1,7 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.core.inspect.Page;
+import dev.fermata.core.inspect.LabelOrder;
 import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.DEPLOY;
 import static dev.fermata.node.security.Role.READ;
@@ -45,7 +47,7 @@ final class InspectRoutes {
     var labels =
         exchange.labelsBeside(
             "state", "type", "prefix", "paused", "reason", "program", "since", "until", "order",
-            "after", "limit", "partial");
+            "after", "limit", "partial", "count");
     var browse =
         Browse.newBuilder()
             .addAllLabels(labels)
@@ -58,18 +60,28 @@ final class InspectRoutes {
             .setPaused(isOneOf(exchange, "paused", "true", "false", false))
             .setLimit(limit(exchange.parameter("limit")));
     boolean byIndex = browse.getPrefix().isEmpty() || !labels.isEmpty();
-    browse.setNewestFirst(isOneOf(exchange, "order", "newest", "id", byIndex));
+    var order = requireNonNullElse(exchange.parameter("order"), "");
+    var byLabel = List.of("", "newest", "id").contains(order) ? null : labelOrder(order);
+    browse.setNewestFirst(order.equals("newest") || (byIndex && !order.equals("id")));
     wallMillis(exchange, "since").ifPresent(browse::setSinceWallMillis);
     wallMillis(exchange, "until").ifPresent(browse::setUntilWallMillis);
     if (!browse.getProgram().matches("[0-9a-f]{0,64}")) {
       throw new IllegalArgumentException("'program' must be the start of a hash, in hex.");
     }
-    exchange
-        .tenant()
-        .list(
-            browse,
-            coverage(exchange),
-            answering(inspectionExecutor.forLists(), exchange, Reports::page));
+    Consumer<Outcome<Page>> answer =
+        answering(inspectionExecutor.forLists(), exchange, Reports::page);
+    if (isOneOf(exchange, "count", "true", "false", false) || byLabel != null) {
+      exchange.tenant().listWhole(browse, byLabel, coverage(exchange), answer);
+    } else {
+      exchange.tenant().list(browse, coverage(exchange), answer);
+    }
+  }
+
+  private static LabelOrder labelOrder(String order) {
+    if (!order.startsWith("label.") && !order.startsWith("-label.")) {
+      throw new IllegalArgumentException("'order' must be newest, id, label.NAME or -label.NAME.");
+    }
+    return new LabelOrder(order.substring(order.indexOf('.') + 1), order.startsWith("-"));
   }
 
   private void inspect(Exchange exchange) {

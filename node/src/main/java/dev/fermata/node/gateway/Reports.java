@@ -45,6 +45,9 @@ final class Reports {
           json.writeEndArray();
           json.writeStringField("next", page.next());
           write(json, "silent", page.silent());
+          if (page.count().isPresent()) {
+            json.writeNumberField("count", page.count().getAsLong());
+          }
         });
   }
 

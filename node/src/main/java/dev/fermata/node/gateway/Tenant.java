@@ -1,5 +1,6 @@
 package dev.fermata.node.gateway;
 
+import dev.fermata.core.inspect.LabelOrder;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.cluster.Admin;
@@ -179,6 +180,15 @@ final class Tenant {
 
   void list(Browse.Builder browse, Coverage coverage, Consumer<Outcome<Page>> then) {
     backend.inspector.list(browse.setNamespace(namespace.name()).build(), coverage, then);
+  }
+
+  void listWhole(
+      Browse.Builder browse,
+      @Nullable LabelOrder order,
+      Coverage coverage,
+      Consumer<Outcome<Page>> then) {
+    backend.inspector.listWhole(
+        browse.setNamespace(namespace.name()).build(), order, coverage, then);
   }
 
   void calls(ListCalls.Builder list, Coverage coverage, Consumer<Outcome<CallList>> then) {

@@ -180,6 +180,13 @@ paths:
                       namespace: { type: string, description: 'The channel''s, if that is another one. Without a grant the answer is 403.' }
                       key: { type: [string, 'null'], description: Every key if left out. }
                       match: { $ref: '#/components/schemas/Match' }
+                      where:
+                        type: [object, 'null']
+                        description: The tests that fields must pass. A nested field is written `address.city`.
+                        additionalProperties: { $ref: '#/components/schemas/Is' }
+                      order:
+                        type: [string, 'null']
+                        description: The field by which the rows are ordered, such as `placed`, or `-placed` for the highest first.
                 limit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
                 after:
                   type: [string, 'null']
@@ -468,8 +475,10 @@ paths:
         - { name: until, in: query, description: Started before then., schema: { type: string, format: date-time } }
         - name: order
           in: query
-          description: By default `newest`, or `id` if there is a prefix and no label.
-          schema: { type: string, enum: [newest, id] }
+          description: >-
+            `newest`, `id`, `label.NAME`, or `-label.NAME` for the highest value first. By default `newest`, or `id` if there is a prefix and no label.
+          schema: { type: string }
+        - { name: count, in: query, description: Also count the whole list. It may have up to 100000 workflows., schema: { type: boolean } }
         - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 250, default: 50 } }
         - $ref: '#/components/parameters/Partial'
@@ -486,6 +495,7 @@ paths:
                     type: array
                     items: { $ref: '#/components/schemas/Status' }
                   next: { type: [string, 'null'] }
+                  count: { type: integer, description: 'The workflows on all pages together. Only with `count`, or in the order of a label.' }
                   silent: { $ref: '#/components/schemas/Silent' }
         default: { $ref: '#/components/responses/Problem' }
 
@@ -1473,6 +1483,18 @@ components:
     Texts: { type: array, items: { type: string } }
     State: { type: string, enum: [running, committed, aborted] }
     Match: { type: [object, 'null'], additionalProperties: true, description: The fields that must be equal. }
+    Is:
+      type: object
+      description: One or more tests of a field. The bounds are all numbers or all strings. A time with an offset compares as a time.
+      additionalProperties: false
+      minProperties: 1
+      properties:
+        equal: {}
+        atLeast: { type: [number, string] }
+        above: { type: [number, string] }
+        atMost: { type: [number, string] }
+        below: { type: [number, string] }
+        between: { type: array, minItems: 2, maxItems: 2, items: { type: [number, string] }, description: Both ends are included. }
     Silent:
       description: The shards that did not answer in time, and are left out.
       type: array

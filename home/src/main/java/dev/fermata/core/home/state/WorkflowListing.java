@@ -41,7 +41,7 @@ public final class WorkflowListing {
   public static final Comparator<String> ID_ORDER =
       Comparator.comparing(id -> id.getBytes(UTF_8), Arrays::compareUnsigned);
 
-  private static final int MAX_RECORDS = 250;
+  public static final int MAX_RECORDS = 250;
 
   /** Each takes three reads: its agenda, its record and its entry. */
   private static final int MAX_UNFINISHED_PASSED_OVER = MAX_RECORDS / 3;
