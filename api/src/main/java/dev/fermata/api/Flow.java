@@ -117,6 +117,18 @@ public interface Flow {
   @Waits
   <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern);
 
+  /**
+   * Reads the first tuples that match now, in an order, each with all its copies. There are fewer
+   * than the limit only if no more match. A change before the commit is a conflict only if it
+   * changes this list.
+   *
+   * <pre>{@code
+   * flow.readFirst(ORDERS.at(buyer).descending(Order::placed), 50)
+   * }</pre>
+   */
+  @Waits
+  <T extends Record> List<Copies<T>> readFirst(Ordered<T> tuples, int limit);
+
   /** How many copies match. Any change to them is a conflict, so prefer a counted read. */
   @Waits
   long count(Pattern<?> pattern);

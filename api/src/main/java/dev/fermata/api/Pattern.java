@@ -42,13 +42,7 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
    * @param field a reference to an accessor, such as {@code Order::buyer}
    */
   default Pattern<T> where(Function<T, ?> field, Object value) {
-    // In a deployed program, a method reference's toString() ends with "::" and the method's name.
-    var text = field.toString();
-    if (!text.contains("::")) {
-      throw new IllegalArgumentException(
-          "Name the field with a method reference, such as Order::buyer, or with a string.");
-    }
-    return where(text.substring(text.indexOf("::") + 2), value);
+    return where(nameOf(field), value);
   }
 
   /** The same, for a field given by name. A nested one is written {@code "address.city"}. */
@@ -56,6 +50,26 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
     var conditions = new ArrayList<>(conditions());
     conditions.add(new Condition(field, value instanceof Is test ? test : new Is.Equal(value)));
     return new Where<>(channel(), List.copyOf(conditions));
+  }
+
+  /** These tuples by a field, the lowest value first. */
+  default Ordered<T> ascending(Function<T, ?> field) {
+    return ascending(nameOf(field));
+  }
+
+  /** The same, for a field given by name. */
+  default Ordered<T> ascending(String field) {
+    return new Ordered<>(new Where<>(channel(), conditions()), field, false);
+  }
+
+  /** These tuples by a field, the highest value first. */
+  default Ordered<T> descending(Function<T, ?> field) {
+    return descending(nameOf(field));
+  }
+
+  /** The same, for a field given by name. */
+  default Ordered<T> descending(String field) {
+    return new Ordered<>(new Where<>(channel(), conditions()), field, true);
   }
 
   /** A take of one copy, as part of a join or a choice. */
@@ -76,5 +90,15 @@ public sealed interface Pattern<T extends Record> permits Channel, Pattern.Exact
   /** A read of so many copies, as part of a join or a choice. */
   default Match.Want<T> read(long copies) {
     return new Match.Want<>(this, copies, false);
+  }
+
+  private static String nameOf(Function<?, ?> field) {
+    // In a deployed program, a method reference's toString() ends with "::" and the method's name.
+    var text = field.toString();
+    if (!text.contains("::")) {
+      throw new IllegalArgumentException(
+          "Name the field with a method reference, such as Order::buyer, or with a string.");
+    }
+    return text.substring(text.indexOf("::") + 2);
   }
 }

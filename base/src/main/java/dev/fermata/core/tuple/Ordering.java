@@ -70,7 +70,7 @@ public final class Ordering {
   /** The order by itself, without any bound. */
   public Condition unbounded() {
     return sort.toBuilder()
-        .setSort(sort.getSort().toBuilder().clearLastValue().clearLastName())
+        .setSort(sort.getSort().toBuilder().clearLastValue().clearLastName().clearComponent())
         .build();
   }
 

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import java.util.function.UnaryOperator;
+import dev.fermata.core.tuple.Ordering;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Pattern;
@@ -38,7 +40,7 @@ public record RecordFit(Wait.Matching matching, MalformedTuples malformed, ByteS
     var coarse = Patterns.any(pattern.getChannel()).toBuilder();
     if (asked instanceof Pattern.Exactly<?> exactly) {
       coarse.addAllConditions(Conditions.nearly(channel, exactly.tuple()));
-    } else if (asked.conditions().stream()
+    } else if (!mayChangeTheOrder(channel, pattern) && asked.conditions().stream()
         .noneMatch(it -> Constructors.mayChange(channel.type(), it.field()))) {
       return null;
     } else {
@@ -50,7 +52,15 @@ public record RecordFit(Wait.Matching matching, MalformedTuples malformed, ByteS
       }
     }
     var matches = Patterns.matcher(pattern);
-    return new Filter(coarse.build(), tuple -> matches.test(asRead(channel, tuple)));
+    UnaryOperator<ByteString> asRead = tuple -> asRead(channel, tuple);
+    return new Filter(coarse.build(), tuple -> matches.test(asRead.apply(tuple)), asRead);
+  }
+
+  private static boolean mayChangeTheOrder(
+      Channel<?> channel, dev.fermata.core.schema.Pattern pattern) {
+    return Ordering.isIn(pattern)
+        && Constructors.mayChange(
+            channel.type(), pattern.getConditionsList().getLast().getSort().getComponent());
   }
 
   /** The JSON of what the program reads. A tuple that it cannot read or write stays as it is. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.workflow.matching.Want;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Copies;
@@ -93,7 +94,8 @@ public final class Replies {
       case TUPLE -> tuple(matching, finding, mail);
       case OPTIONAL_TUPLE ->
           matched ? Optional.of(tuple(matching, finding, mail)) : Optional.empty();
-      case COPIES -> part(matching.asked().getFirst(), 0, finding, mail).found();
+      case COPIES ->
+          part(matching.asked().getFirst(), 0, withinLimit(matching, finding), mail).found();
       case RESERVED -> reserved(part(matching.asked().getFirst(), 0, finding, mail), finding);
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
@@ -101,6 +103,16 @@ public final class Replies {
       case OPTIONAL_MATCHED ->
           matched ? Optional.of(matched(matching, finding, mail)) : Optional.empty();
     };
+  }
+
+  /** An ordered read may have had to pick more tuples than the program has asked for. */
+  private static Finding withinLimit(Wait.Matching matching, Finding finding) {
+    var want = matching.wants().getFirst();
+    if (want.verb() != Want.Verb.READ_FIRST || finding.getPicksCount() <= want.copies()) {
+      return finding;
+    }
+    var first = finding.getPicksList().subList(0, (int) want.copies());
+    return finding.toBuilder().clearPicks().addAllPicks(first).build();
   }
 
   private static <T extends Record> Reserved<T> reserved(Matched.Part<T> part, Finding finding) {

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.core.schema.Sort;
+import dev.fermata.api.Ordered;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
@@ -49,6 +51,22 @@ final class Requests {
     var literal = literal(asked.pattern(), channel);
     var want = new Want(alternative, verb, literal, shared, copies(asked.copies()));
     return want.translated(typed(asked.pattern(), literal));
+  }
+
+  static Want first(Ordered<?> tuples, int limit, ChannelId channel) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("The limit must be at least 1, but is " + limit + ".");
+    }
+    var asked = tuples.pattern();
+    var literal = literal(asked, channel);
+    var asWritten =
+        Condition.newBuilder()
+            .addPath(tuples.field())
+            .setSort(Sort.newBuilder().setDescending(tuples.isDescending()));
+    var sort = Conditions.sort(asked.channel(), tuples.field(), tuples.isDescending());
+    var written = literal.toBuilder().addConditions(asWritten).build();
+    return new Want(1, Want.Verb.READ_FIRST, written, asked.channel().shared(), limit)
+        .translated(typed(asked, literal).toBuilder().addConditions(sort).build());
   }
 
   /** Rounds up, so that only a time that is not positive becomes 0. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.api.Ordered;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
@@ -178,6 +179,14 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   @Override
   public <T extends Record> List<Copies<T>> readAll(Pattern<T> pattern) {
     return matchAll(Verb.READ_ALL, pattern, Form.COPIES);
+  }
+
+  @Override
+  public <T extends Record> List<Copies<T>> readFirst(Ordered<T> tuples, int limit) {
+    var id = interpreter.recentChannels().idOf(tuples.pattern().channel());
+    var wants = List.of(Requests.first(tuples, limit, id));
+    return interpreter.suspend(
+        new Wait.Matching(wants, List.of(tuples.pattern().read()), Form.COPIES, false, null));
   }
 
   @Override

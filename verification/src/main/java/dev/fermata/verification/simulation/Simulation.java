@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation;
 
+import dev.fermata.verification.simulation.load.AuctionLoad;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.ControlRequest;
@@ -60,6 +61,7 @@ public final class Simulation {
   private final DossierLoad dossiers;
   private final TenantLoad tenants;
   private final JobLoad jobs;
+  private final AuctionLoad auctions;
   private final DialogueLoad dialogues;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
@@ -86,6 +88,7 @@ public final class Simulation {
     this.tenants = new TenantLoad(fleet, clients, services);
     this.dialogues = new DialogueLoad(fleet, clients, services);
     this.jobs = new JobLoad(fleet, clients);
+    this.auctions = new AuctionLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
     fleet.appliedLog.tickets.onGrant(new TicketThief(fleet, clients));
@@ -134,11 +137,13 @@ public final class Simulation {
     finish(dossiers::open);
     finish(tenants::open);
     finish(jobs::open);
+    finish(auctions::open);
     finish(dialogues::open);
     if (archive != null) {
       finish(archive::start);
     }
     finish(this::work);
+    finish(auctions::judge);
     finish(clientLoad::tail);
     finish(clientLoad::audit);
     if (archive != null) {
@@ -194,6 +199,7 @@ public final class Simulation {
     finish.accept(() -> triggers.closeAt(newClients));
     finish.accept(() -> tenants.closeAt(newClients));
     finish.accept(() -> jobs.closeAt(newClients));
+    finish.accept(() -> auctions.closeAt(newClients));
     finish.accept(() -> dialogues.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
@@ -226,6 +232,7 @@ public final class Simulation {
     dossiers.useWithin(millis);
     tenants.useWithin(millis);
     jobs.useWithin(millis);
+    auctions.useWithin(millis);
     dialogues.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));

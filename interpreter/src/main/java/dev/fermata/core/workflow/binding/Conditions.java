@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.binding;
 
+import dev.fermata.core.schema.Sort;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
@@ -141,6 +142,34 @@ public final class Conditions {
     return conditions;
   }
 
+  /** Returns the condition that orders tuples by a field, as a range on it compares them. */
+  public static Condition sort(Channel<?> channel, String name, boolean descends) {
+    var builder = new Conditions(channel);
+    var declarations = builder.find(channel.type(), name);
+    var field = declarations.getFirst();
+    if (declarations.size() > 1) {
+      throw new IllegalArgumentException(
+          field.title + " has no order, since the variants declare it in different ways.");
+    }
+    var sort = Sort.newBuilder().setDescending(descends).setComponent(name);
+    if (field.type instanceof EnumOf constants) {
+      sort.addAllRanks(constants.names());
+    } else {
+      sort.setOrder(orderOf(field.type, field.title));
+    }
+    return builder.located(Condition.newBuilder().setSort(sort), field);
+  }
+
+  /** Says where the field is that a range or a sort compares. */
+  private Condition located(Condition.Builder condition, Field field) {
+    if (needsSteps(field)) {
+      return condition.setOutline(field.outline()).build();
+    } else if (hasSteps && OutlineBuilder.isNeededForRanges(field.type)) {
+      condition.setOutline(OutlineBuilder.of(field.type));
+    }
+    return condition.addAllPath(field.path).build();
+  }
+
   /** Leaves out each declaration that is refused, and throws if all are. */
   private static <T> List<T> wherePossible(List<Field> declarations, Function<Field, T> function) {
     var results = new ArrayList<T>();
@@ -186,20 +215,12 @@ public final class Conditions {
     return switch (test) {
       case Is.Equal(var value) when needsSteps(field) ->
           List.of(readAs(List.of(), field.outline(), operand(field, value)));
-      case Is.Within within when needsSteps(field) ->
-          List.of(within(field, within).setOutline(field.outline()).build());
       case Is.Equal(var value)
           when field.part != null
               && (hasOutlines(channel) || meansMissing(operand(field, value), field.part)) ->
           readAs(field, field.part, operand(field, value));
       case Is.Equal(var value) -> equalTo(field.path, field.type, operand(field, value));
-      case Is.Within within -> {
-        var range = within(field, within).addAllPath(field.path);
-        if (hasOutlines(channel) && OutlineBuilder.isNeededForRanges(field.type)) {
-          range.setOutline(OutlineBuilder.of(field.type));
-        }
-        yield List.of(range.build());
-      }
+      case Is.Within within -> List.of(located(within(field, within), field));
     };
   }
 

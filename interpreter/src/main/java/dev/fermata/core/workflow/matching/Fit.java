@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.matching;
 
+import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import java.util.function.Predicate;
@@ -15,8 +16,9 @@ public interface Fit {
    *
    * @param coarse matches every stored tuple that may pass
    * @param passes whether a stored tuple matches the want as the program reads it
+   * @param asRead the JSON of what the program reads
    */
-  record Filter(Pattern coarse, Predicate<ByteString> passes) {}
+  record Filter(Pattern coarse, Predicate<ByteString> passes, UnaryOperator<ByteString> asRead) {}
 
   /** Whether a committed tuple can serve this want at all. If not, it is malformed. */
   boolean test(int want, ByteString tuple);

@@ -48,6 +48,7 @@ final class Matcher {
       case COUNT -> count(first);
       case EXISTS -> exists(first);
       case TAKE_ALL, READ_ALL -> pickAll();
+      case READ_FIRST -> pickFirst(first);
       case TAKE, READ -> chooseFree();
     }
     return finding.build();
@@ -112,6 +113,25 @@ final class Matcher {
     finding.setAlternative(1);
     atMost(0, all.total(), all);
     return all.total();
+  }
+
+  /**
+   * A shard cannot order tuples whose constructor may change what is compared. The finding then has
+   * all that match, in their order, and the program gets the first of those.
+   */
+  private void pickFirst(Want want) throws PageWanted {
+    var filter = fit.filterOf(0);
+    var all =
+        want.shared() && filter == null
+            ? pageCache.gatherFirst(want, tuple -> fit.test(0, tuple))
+            : gather(0, Long.MAX_VALUE);
+    var sorted = new FirstTuples(want).sorted(all.counts().keySet(), filter);
+    for (var tuple : want.shared() ? sorted : sorted.stream().limit(want.copies()).toList()) {
+      long count = all.counts().getOrDefault(tuple, 0L);
+      finding.addPicks(seenCopies(0, tuple, count, count));
+    }
+    finding.setAlternative(1);
+    atMost(0, all.total(), all);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow.matching;
 
+import dev.fermata.core.tuple.RowId;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
@@ -426,6 +427,18 @@ public final class PageCache {
       cursors.put(pattern, cursor);
     }
     throw ask(nextPage(cursor, want, enough - found.total(), freeOnly), cursor::add);
+  }
+
+  /** Gathers the first tuples of an ordered pattern. */
+  Candidates gatherFirst(Want want, Predicate<ByteString> fits) throws PageWanted {
+    var cursor = cursorOf(want.pattern());
+    var unread = cursor.ended ? null : RowId.ofCursor(cursor.next);
+    var found = new FirstTuples(want).among(cursor.rows, unread, staging.net, fits);
+    if (found == null) {
+      long rows = Math.max(want.copies(), cursor.rows.size());
+      throw ask(findOf(want.pattern()).setAfter(cursor.next).setCopies(rows).build(), cursor::add);
+    }
+    return found;
   }
 
   /** Fetches all that the filter's coarse pattern matches, and gathers the tuples that pass. */

@@ -35,6 +35,10 @@ public final class PassedOver {
    * tuple that it never fetched, or no longer of one that it picked.
    */
   public static boolean mustLookAgain(Finding finding, List<Want> wants, Fit fit) {
+    if (wants.getFirst().verb() == Want.Verb.READ_FIRST
+        && !new FirstTuples(wants.getFirst()).explains(finding, fit.filterOf(0))) {
+      return true;
+    }
     for (var ceiling : finding.getCeilingsList()) {
       var filter = ceiling.getWant() < wants.size() ? fit.filterOf(ceiling.getWant()) : null;
       var fetched = ceiling.getScope().getConditionsList();

@@ -28,7 +28,9 @@ public record Want(
     READ_ALL,
     COUNT,
     /** A count of which it matters only whether it is zero. */
-    EXISTS
+    EXISTS,
+    /** A read of the first tuples of an ordered pattern. Its copies are a number of tuples. */
+    READ_FIRST
   }
 
   public static @Nullable Want firstShared(List<Want> wants) {

@@ -36,7 +36,7 @@ public final class SortedTuples {
   /** The indexes across keys stay in memory, so only this many names get any. */
   private static final int MAX_NAMES = 1_024;
 
-  private static final int KEYS_AT_ONCE = 128;
+  private static final int KEYS_AT_ONCE = 16;
   private static final int MAX_BATCH = 1_024;
   private static final int BATCH_BYTES = 256 << 10;
 

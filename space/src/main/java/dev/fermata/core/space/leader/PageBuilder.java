@@ -163,7 +163,7 @@ final class PageBuilder {
       return fillChanged();
     } else if (ordering != null || (query.getEveryKey() && space.channels.sorted.canList(query))) {
       space.channels.sorted.visit(
-          query, from, read.getLimit() + 1, (row, stored) -> examine(row, stored, slice));
+          query, from, Math.min(read.getLimit(), budgets.sliceTuples()) + 1, (row, stored) -> examine(row, stored, slice));
       return page.getNext().isEmpty();
     }
     return query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);

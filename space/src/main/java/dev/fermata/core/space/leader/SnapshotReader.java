@@ -106,7 +106,7 @@ final class SnapshotReader {
   private final DeadlineQueue deadlines;
   private final LaneScheduler scheduler;
   private final TimestampCache timestampCache;
-  private final Indexer indexer;
+  private final Consumer<Query> buildIndex;
   private final Consumer<Runnable> confirm;
 
   /** The positions of the commits that are not applied yet, by the number of their hold. */
@@ -121,9 +121,9 @@ final class SnapshotReader {
       DeadlineQueue deadlines,
       LaneScheduler scheduler,
       TimestampCache timestampCache,
-      Indexer indexer,
+      Consumer<Query> buildIndex,
       Consumer<Runnable> confirm) {
-    this.indexer = indexer;
+    this.buildIndex = buildIndex;
     this.confirm = confirm;
     this.scheduler = scheduler;
     this.space = space;
@@ -161,7 +161,7 @@ final class SnapshotReader {
   private Supplier<@Nullable Page> slicesOf(Read read) {
     var budgets = scheduler.budgets();
     if (Ordering.isIn(read.getQuery().getPattern())) {
-      Runnable wantsIndex = () -> indexer.buildSortedFor(read.getQuery());
+      Runnable wantsIndex = () -> buildIndex.accept(read.getQuery());
       return new SortedPageBuilder(space, read, budgets, decisions, wantsIndex)::advance;
     }
     var builder = new PageBuilder(space, read, budgets, decisions);
@@ -174,7 +174,7 @@ final class SnapshotReader {
       if (page != null
           && !page.getNext().isEmpty()
           && page.getRowsCount() < Math.min(read.getLimit(), budgets.sliceTuples() / 2)) {
-        indexer.buildSortedFor(read.getQuery());
+        buildIndex.accept(read.getQuery());
       }
       return page;
     };

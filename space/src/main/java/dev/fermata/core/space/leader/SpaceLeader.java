@@ -96,7 +96,7 @@ public final class SpaceLeader {
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader =
-        new SnapshotReader(space, deadlines, scheduler, timestampCache, indexer, host::confirm);
+        new SnapshotReader(space, deadlines, scheduler, timestampCache, indexer::buildSortedFor, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
     this.freeCopyWaiters = new FreeCopyWaiters(deadlines, loop.random(), finder::mayHaveFreeCopies);
     this.watchers =

@@ -40,6 +40,7 @@ final class PathDetector {
     when(command.hasTicket() && verdict == Verdict.GRANTED, CoveragePoint.TICKET);
     when(command.hasTicket() && verdict == Verdict.RESERVED, CoveragePoint.REFUSED_TICKET);
     when(command.hasPrepare() && verdict == Verdict.RESERVED, CoveragePoint.RESERVED_PREPARE);
+    when(command.getExtendIndex().getSorted().getEveryKey(), CoveragePoint.INDEX_ACROSS_KEYS);
     when(command.hasApplyPuts(), CoveragePoint.COMMIT_SLICE);
     when(command.hasPrepare() && verdict == Verdict.GRANTED, CoveragePoint.HOLD);
     when(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * failures.
  */
 public final class World {
+  public final long seed;
   public final Scheduler scheduler;
 
   private final @Nullable Consumer<String> trace;
@@ -36,6 +37,7 @@ public final class World {
    *     nothing
    */
   public World(long seed, @Nullable Consumer<String> trace) {
+    this.seed = seed;
     this.scheduler = new Scheduler(seed);
     this.trace = trace;
   }

@@ -1,0 +1,353 @@
+package dev.fermata.core.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Key;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Claim;
+import dev.fermata.core.schema.Contender;
+import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Part;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.leader.Messages;
+import dev.fermata.core.space.leader.SpaceHarness;
+import dev.fermata.core.tuple.ClientQueries;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Ordering;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class OrderedReadsTest {
+  private static final List<String> ASCENDING =
+      List.of(
+          "-1e30",
+          "-10.5",
+          "-10",
+          "-0.02",
+          "0",
+          "1e-30",
+          "0.1",
+          "0.11",
+          "9",
+          "10",
+          "9007199254740992",
+          "9007199254740993",
+          "''",
+          "'2027-01-05'",
+          "'2027-01-05T12:30:00+01:00'",
+          "'2027-01-05T12:00:00Z'",
+          "'2027-01-05T12:00:00.500Z'",
+          "'2027-01-05T07:01-05:00[America/New_York]'",
+          "'2027-01-06'",
+          "'a'",
+          "'a\\u0000'",
+          "'" + "a".repeat(300) + "b'",
+          "'" + "a".repeat(300) + "c'",
+          "'\\uffff'",
+          "'\\ud83d\\ude00'",
+          "false",
+          "true");
+
+  private record Commit(Position position, List<Delta> deltas) {}
+
+  @ParameterizedTest(name = "with {0} others")
+  @CsvSource({"0", "100"})
+  void valuesHaveOneOrderAndThoseWithoutComeLast(int others) {
+    var rig = new SpaceHarness(1, 1);
+    var puts = new ArrayList<Delta>();
+    ASCENDING.forEach(it -> puts.add(Messages.delta("t/k", "{'v':" + it + "}", 1)));
+    puts.add(Messages.delta("t/k", "{'v':null}", 1));
+    IntStream.range(0, others).forEach(n -> puts.add(Messages.delta("t/k", "{'n':" + n + "}", 1)));
+    rig.commitNow(puts);
+    var expected = ASCENDING.stream().map(it -> Messages.json("{'v':" + it + "}")).toList();
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(readAll(rig, query("t/k", null, null, "v"), 4).stream().map(Row::getTuple))
+          .hasSize(puts.size())
+          .startsWith(expected.toArray(ByteString[]::new));
+      assertThat(readAll(rig, query("t/k", null, null, "-v"), 4).stream().map(Row::getTuple))
+          .startsWith(expected.reversed().toArray(ByteString[]::new));
+      var day = "{'v':{'atLeast':'2027-01-05T12:00:00Z','below':'2027-01-06'}}";
+      assertThat(readAll(rig, query("t/k", null, day, "-v"), 2).stream().map(Row::getTuple))
+          .containsExactlyElementsOf(expected.subList(15, 18).reversed());
+      assertThat(readAll(rig, query("t/k", null, "{'v':{'above':9007199254740992}}", null), 2))
+          .map(Row::getTuple)
+          .containsExactly(expected.get(11));
+      rig.loop.runFor(1_000);
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 12);
+  }
+
+  /** There are more kinds of query than places, and the pauses let them replace one another. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void pagesAreOneSnapshotInOrderWhileTuplesLeadersAndIndexesChange(long seed) {
+    var random = new Random(seed);
+    var rig = new SpaceHarness(seed, 3, Messages.slicesOf(4 + random.nextInt(40)));
+    var commits = new ArrayList<Commit>();
+    var present = new ArrayList<Delta>();
+    Runnable change =
+        () -> {
+          var delta =
+              present.size() > 150 + random.nextInt(100)
+                  ? present.remove(random.nextInt(present.size())).toBuilder().setChange(-1).build()
+                  : Messages.delta("t/" + randomKey(random), randomTuple(random), 1);
+          rig.commit(
+              Contender.getDefaultInstance(),
+              Part.newBuilder().addDeltas(delta).build(),
+              ended -> {
+                if (ended.position() != null) {
+                  commits.add(new Commit(ended.position(), List.of(delta)));
+                }
+                if ((ended.position() != null) == (delta.getChange() > 0)) {
+                  present.add(delta.toBuilder().setChange(1).build());
+                }
+              });
+        };
+    var checks = new ArrayList<Runnable>();
+    for (int phase = 0; phase < 4; phase++) {
+      var traffic = rig.loop.every(2, change);
+      var faults = rig.loop.every(900, () -> rig.failOver(random.nextInt(3)));
+      rig.loop.runFor(500);
+      for (int i = 0; i < 16; i++) {
+        var query = randomQuery(random);
+        var pages = pages(rig, query, 1 + random.nextInt(60));
+        checks.add(() -> check(query, pages, commits));
+      }
+      traffic.cancel();
+      faults.cancel();
+      rig.loop.runFor(61_000);
+    }
+    checks.forEach(Runnable::run);
+
+    rig.commitNow(present.stream().map(it -> it.toBuilder().setChange(-1).build()).toList());
+    rig.loop.runFor(1_000);
+    rig.save();
+    for (int shard = 0; shard < 3; shard++) {
+      var left = new ArrayList<byte[]>();
+      rig.store(shard).scan(Key.of(0x10).bytes(), Key.of(0x13).end(), (key, _) -> left.add(key));
+      rig.store(shard).scan(Key.of(0x19).bytes(), Key.of(0x19).end(), (key, _) -> left.add(key));
+      assertThat(left).as("entries of tuples that have left").isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "t/big |                |                        | -n | 50",
+        "t/big | {'month':3}    |                        | -n | 50",
+        "t/big |                | {'n':{'below':6000}}   | -n | 50",
+        "t/big |                | {'month':{'above':10}} |    | 50",
+        "t     |                |                        | n  | 50",
+        "t     | {'month':3}    | {'n':{'atLeast':9000}} | n  | 50",
+        "t     | {'ref':'r777'} |                        |    | 1"
+      })
+  void aPageCostsWhatItHasOnceItsIndexIsBuilt(
+      String channel, String match, String where, String order, int rows) {
+    var rig = filled(n -> n % 2 == 0 ? "k" + n % 500 : "big");
+    var query = query(channel, match, where, order);
+    var scanned = read(rig, query, 50, null);
+    rig.loop.runFor(5_000);
+    long before = work(rig);
+
+    var page = read(rig, query, 50, null);
+
+    assertThat(page.results()).isEqualTo(scanned.results());
+    assertThat(page.results().getFirst()).hasSize(rows);
+    assertThat(work(rig) - before).isLessThan(400);
+  }
+
+  @Test
+  void aChannelThatNobodyReadsInOrderPaysNothing() {
+    var rig = filled(n -> n % 2 == 0 ? "quiet" : "big");
+    long alone = costOfAPut(rig, "t/quiet", 1);
+    var _ = read(rig, query("t/big", null, null, "-n"), 50, null);
+    rig.loop.runFor(60_000);
+
+    assertThat(costOfAPut(rig, "t/quiet", 2)).isLessThanOrEqualTo(alone);
+  }
+
+  @Test
+  void aClaimOnTheFirstRowsIsJudgedByThoseAlone() {
+    var rig = filled(_ -> "big");
+    var pattern = query("t/big", null, null, "-month").getPattern();
+    var last = read(rig, query("t/big", null, null, "-month"), 20, null).results().getFirst().getLast();
+    rig.loop.runFor(5_000);
+    var bound = new Ordering(pattern.getConditions(0)).rowOf(last.getKeyBytes(), last.getTuple());
+    var claim = Claim.newBuilder().setPattern(Ordering.upTo(pattern, bound)).setMax(20).build();
+    long before = work(rig);
+
+    assertThat(staleAmong(rig, claim)).isEmpty();
+    assertThat(work(rig) - before).isLessThan(200);
+    rig.commitNow(List.of(Messages.delta("t/big", "{'month':10}", 1)));
+    assertThat(staleAmong(rig, claim)).isEmpty();
+    rig.commitNow(List.of(Messages.delta("t/big", "{'month':12}", 1)));
+    assertThat(staleAmong(rig, claim)).containsExactly(claim);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'n':{'below':5}} |                                  |     | under 'where'",
+        "{'n':{'$lt':5}}   |                                  |     | under 'where'",
+        "                  | [1]                              |     | must be an object",
+        "                  | {'n':5}                          |     | one or more of",
+        "                  | {'n':{}}                         |     | one or more of",
+        "                  | {'n':{'under':5}}                |     | It has 'under'",
+        "                  | {'n':{'below':null}}             |     | all numbers or all strings",
+        "                  | {'n':{'above':1,'below':'9'}}    |     | all numbers or all strings",
+        "                  | {'n':{'between':[1]}}            |     | two ends",
+        "                  | {'a..b':{'below':1}}             |     | names no field",
+        "                  |                                  | -   | names no field"
+      })
+  void whatIsNotUnderstoodIsRefused(String match, String where, String order, String problem) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> query("t", match, where, order))
+        .withMessageContaining(problem);
+  }
+
+  private static void check(Query query, List<Snapshots.Reading> pages, List<Commit> commits) {
+    var pattern = query.getPattern();
+    var ordering = Ordering.of(pattern);
+    Map<Row, Long> counts = new HashMap<>();
+    commits.stream()
+        .filter(it -> SerialOrder.isBefore(it.position, pages.getFirst().position()))
+        .flatMap(it -> it.deltas.stream())
+        .filter(it -> query.getEveryKey() || it.getChannel().equals(pattern.getChannel()))
+        .filter(it -> Patterns.matches(pattern, it.getTuple()))
+        .forEach(
+            it ->
+                counts.merge(
+                    Row.newBuilder().setKey(it.getChannel().getKey()).setTuple(it.getTuple()).build(),
+                    it.getChange(),
+                    Long::sum));
+    var rows = pages.stream().flatMap(page -> page.results().getFirst().stream()).toList();
+
+    assertThat(rows)
+        .containsExactlyInAnyOrderElementsOf(
+            counts.entrySet().stream()
+                .filter(it -> it.getValue() > 0)
+                .map(it -> it.getKey().toBuilder().setCount(it.getValue()).build())
+                .toList());
+    if (ordering != null) {
+      var sort = ordering.unbounded();
+      Comparator<BigDecimal> order =
+          sort.getSort().getDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+      assertThat(rows.stream().map(row -> numberAt(row, sort.getPathList())).toList())
+          .isSortedAccordingTo(Comparator.nullsLast(order));
+    }
+  }
+
+  private static @Nullable BigDecimal numberAt(Row row, List<String> path) {
+    return Json.parse(row.getTuple()).at(path) instanceof Json.Decimal(var number) ? number : null;
+  }
+
+  private static String randomKey(Random random) {
+    return random.nextBoolean() ? "big" : "k" + random.nextInt(30);
+  }
+
+  private static String randomTuple(Random random) {
+    return "{'a':%d,'b':%d%s}"
+        .formatted(
+            random.nextInt(60) - 30,
+            random.nextInt(4),
+            random.nextBoolean() ? "" : ",'c':" + random.nextInt(5));
+  }
+
+  private static Query randomQuery(Random random) {
+    var tests = List.of("atLeast", "above", "atMost", "below");
+    var where = "{'a':{'%s':%d}}".formatted(tests.get(random.nextInt(4)), random.nextInt(60) - 30);
+    var orders = List.of("a", "-a", "b", "-b", "c", "-c", "");
+    var order = orders.get(random.nextInt(orders.size()));
+    return query(
+        random.nextBoolean() ? "t" : "t/" + randomKey(random),
+        random.nextBoolean() ? null : "{'%s':1}".formatted(random.nextBoolean() ? "b" : "c"),
+        random.nextInt(3) == 0 ? where : null,
+        order.isEmpty() ? null : order);
+  }
+
+  private static SpaceHarness filled(IntFunction<String> keyOf) {
+    var rig = new SpaceHarness(1, 3);
+    var tuple = "{'n':%d,'month':%d,'ref':'r%d'}";
+    rig.commitNow(
+        IntStream.range(0, 12_000)
+            .mapToObj(n -> Messages.delta("t/" + keyOf.apply(n), tuple.formatted(n, n % 12, n), 1))
+            .toList());
+    rig.loop.runFor(60_000);
+    return rig;
+  }
+
+  private static long costOfAPut(SpaceHarness rig, String channel, int n) {
+    rig.save();
+    long before = work(rig);
+    rig.commitNow(List.of(Messages.delta(channel, "{'n':" + n + "}", 1)));
+    return work(rig) - before;
+  }
+
+  private static long work(SpaceHarness rig) {
+    return IntStream.range(0, 3).mapToLong(shard -> rig.store(shard).work()).sum();
+  }
+
+  private static List<Claim> staleAmong(SpaceHarness rig, Claim claim) {
+    return rig.await(then -> rig.snapshots.check(List.of(claim), (_, it) -> then.accept(it), () -> {}));
+  }
+
+  private static Query query(
+      String channel, @Nullable String match, @Nullable String where, @Nullable String order) {
+    var pattern =
+        ClientQueries.pattern(
+            Messages.channel(channel),
+            match == null ? null : Json.parse(Messages.json(match)),
+            where == null ? null : Json.parse(Messages.json(where)),
+            order);
+    return Query.newBuilder().setPattern(pattern).setEveryKey(!channel.contains("/")).build();
+  }
+
+  private static List<Row> readAll(SpaceHarness rig, Query query, int limit) {
+    return pages(rig, query, limit).stream().flatMap(it -> it.results().getFirst().stream()).toList();
+  }
+
+  private static List<Snapshots.Reading> pages(SpaceHarness rig, Query query, int limit) {
+    var pages = new ArrayList<>(List.of(read(rig, query, limit, null)));
+    while (pages.getLast().next() != null) {
+      pages.add(read(rig, query, limit, pages.getLast().next()));
+    }
+    return pages;
+  }
+
+  private static Snapshots.Reading read(
+      SpaceHarness rig, Query query, int limit, @Nullable String after) {
+    Outcome<Snapshots.Reading> outcome =
+        rig.await(then -> rig.snapshots.read(Namespace.DEFAULT, List.of(query), limit, after, then));
+    var page = ((Outcome.Done<Snapshots.Reading>) outcome).value();
+    assertThat(page.results().getFirst()).hasSizeLessThanOrEqualTo(limit);
+    return page;
+  }
+}
