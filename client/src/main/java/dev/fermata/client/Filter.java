@@ -67,12 +67,14 @@ public record Filter(
 
   /** Lists them by this label, the lowest value first, and those without it last. */
   public Filter ascending(String label) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, "label." + label);
+    return new Filter(
+        state, type, prefix, paused, reason, program, since, until, labels, "label." + label);
   }
 
   /** Lists them by this label, the highest value first, and those without it last. */
   public Filter descending(String label) {
-    return new Filter(state, type, prefix, paused, reason, program, since, until, labels, "-label." + label);
+    return new Filter(
+        state, type, prefix, paused, reason, program, since, until, labels, "-label." + label);
   }
 
   /** Leaves out the workflows that are not paused. */

@@ -1,16 +1,16 @@
 package dev.fermata.client;
 
-import dev.fermata.client.json.JsonValues;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import dev.fermata.api.Pattern;
-import dev.fermata.api.Is;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
+import dev.fermata.api.Is;
+import dev.fermata.api.Pattern;
+import dev.fermata.client.json.JsonValues;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

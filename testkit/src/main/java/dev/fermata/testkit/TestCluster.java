@@ -1,9 +1,5 @@
 package dev.fermata.testkit;
 
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
-import dev.fermata.core.inspect.Coverage;
-import dev.fermata.core.inspect.LabelOrder;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +9,8 @@ import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.inspect.Coverage;
+import dev.fermata.core.inspect.LabelOrder;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.RecordChanges;
@@ -45,6 +43,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package dev.fermata.core.tuple;
 
-import java.util.Locale;
-import java.time.format.DateTimeFormatter;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range.Order;
 import dev.fermata.values.ScalarTypes;
@@ -18,7 +16,9 @@ import java.time.Period;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

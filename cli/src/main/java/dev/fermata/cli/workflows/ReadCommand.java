@@ -1,27 +1,27 @@
 package dev.fermata.cli.workflows;
 
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
-import dev.fermata.client.Snapshot;
-import java.math.BigDecimal;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
-import java.util.List;
-import dev.fermata.api.Pattern.Condition;
-import dev.fermata.api.Is;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Is;
+import dev.fermata.api.Pattern.Condition;
 import dev.fermata.cli.options.ChannelOwner;
 import dev.fermata.cli.options.ClusterUrls;
 import dev.fermata.cli.options.Output;
 import dev.fermata.cli.text.Table;
 import dev.fermata.client.Query;
+import dev.fermata.client.Snapshot;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "read",

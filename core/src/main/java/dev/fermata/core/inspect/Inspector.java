@@ -1,8 +1,5 @@
 package dev.fermata.core.inspect;
 
-import dev.fermata.core.schema.Status;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ProgramLoader;
@@ -19,13 +16,16 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TicketPage;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves operators' inspection requests, with a limit on how many run at once. */
 public final class Inspector {

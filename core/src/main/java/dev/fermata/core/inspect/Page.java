@@ -1,6 +1,5 @@
 package dev.fermata.core.inspect;
 
-import java.util.OptionalLong;
 import static dev.fermata.core.home.state.WorkflowListing.ID_ORDER;
 
 import dev.fermata.core.home.state.WorkflowListing;
@@ -11,6 +10,7 @@ import dev.fermata.core.schema.Status;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -196,7 +196,8 @@ class OrderedReadsTest {
   void aClaimOnTheFirstRowsIsJudgedByThoseAlone() {
     var rig = filled(_ -> "big");
     var pattern = query("t/big", null, null, "-month").getPattern();
-    var last = read(rig, query("t/big", null, null, "-month"), 20, null).results().getFirst().getLast();
+    var last =
+        read(rig, query("t/big", null, null, "-month"), 20, null).results().getFirst().getLast();
     rig.loop.runFor(5_000);
     var bound = new Ordering(pattern.getConditions(0)).rowOf(last.getKeyBytes(), last.getTuple());
     var claim = Claim.newBuilder().setPattern(Ordering.upTo(pattern, bound)).setMax(20).build();
@@ -245,7 +246,10 @@ class OrderedReadsTest {
         .forEach(
             it ->
                 counts.merge(
-                    Row.newBuilder().setKey(it.getChannel().getKey()).setTuple(it.getTuple()).build(),
+                    Row.newBuilder()
+                        .setKey(it.getChannel().getKey())
+                        .setTuple(it.getTuple())
+                        .build(),
                     it.getChange(),
                     Long::sum));
     var rows = pages.stream().flatMap(page -> page.results().getFirst().stream()).toList();
@@ -316,7 +320,8 @@ class OrderedReadsTest {
   }
 
   private static List<Claim> staleAmong(SpaceHarness rig, Claim claim) {
-    return rig.await(then -> rig.snapshots.check(List.of(claim), (_, it) -> then.accept(it), () -> {}));
+    return rig.await(
+        then -> rig.snapshots.check(List.of(claim), (_, it) -> then.accept(it), () -> {}));
   }
 
   private static Query query(
@@ -331,7 +336,9 @@ class OrderedReadsTest {
   }
 
   private static List<Row> readAll(SpaceHarness rig, Query query, int limit) {
-    return pages(rig, query, limit).stream().flatMap(it -> it.results().getFirst().stream()).toList();
+    return pages(rig, query, limit).stream()
+        .flatMap(it -> it.results().getFirst().stream())
+        .toList();
   }
 
   private static List<Snapshots.Reading> pages(SpaceHarness rig, Query query, int limit) {
@@ -345,7 +352,8 @@ class OrderedReadsTest {
   private static Snapshots.Reading read(
       SpaceHarness rig, Query query, int limit, @Nullable String after) {
     Outcome<Snapshots.Reading> outcome =
-        rig.await(then -> rig.snapshots.read(Namespace.DEFAULT, List.of(query), limit, after, then));
+        rig.await(
+            then -> rig.snapshots.read(Namespace.DEFAULT, List.of(query), limit, after, then));
     var page = ((Outcome.Done<Snapshots.Reading>) outcome).value();
     assertThat(page.results().getFirst()).hasSizeLessThanOrEqualTo(limit);
     return page;

@@ -1,11 +1,10 @@
 package dev.fermata.core.workflow;
 
-import java.util.function.UnaryOperator;
-import dev.fermata.core.tuple.Ordering;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Pattern;
 import dev.fermata.core.tuple.Digests;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;
 import dev.fermata.core.workflow.binding.Constructors;
@@ -13,6 +12,7 @@ import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.core.workflow.matching.Fit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the tuples that one match looks at by the program's records, constructors included. */
@@ -40,8 +40,9 @@ public record RecordFit(Wait.Matching matching, MalformedTuples malformed, ByteS
     var coarse = Patterns.any(pattern.getChannel()).toBuilder();
     if (asked instanceof Pattern.Exactly<?> exactly) {
       coarse.addAllConditions(Conditions.nearly(channel, exactly.tuple()));
-    } else if (!mayChangeTheOrder(channel, pattern) && asked.conditions().stream()
-        .noneMatch(it -> Constructors.mayChange(channel.type(), it.field()))) {
+    } else if (!mayChangeTheOrder(channel, pattern)
+        && asked.conditions().stream()
+            .noneMatch(it -> Constructors.mayChange(channel.type(), it.field()))) {
       return null;
     } else {
       for (var it : asked.conditions()) {

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.workflow.matching.Want;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Copies;
@@ -16,6 +15,7 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.HttpAnswers;
 import dev.fermata.core.workflow.binding.TypeMismatch;
+import dev.fermata.core.workflow.matching.Want;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

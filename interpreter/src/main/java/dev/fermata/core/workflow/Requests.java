@@ -1,14 +1,14 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.core.schema.Sort;
-import dev.fermata.api.Ordered;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
+import dev.fermata.api.Ordered;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Sort;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.workflow.binding.Conditions;

@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import dev.fermata.api.Ordered;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
@@ -12,6 +11,7 @@ import dev.fermata.api.Match;
 import dev.fermata.api.Matched;
 import dev.fermata.api.Message;
 import dev.fermata.api.Operation;
+import dev.fermata.api.Ordered;
 import dev.fermata.api.Pattern;
 import dev.fermata.api.Reserved;
 import dev.fermata.continuations.runtime.Frames;

@@ -1,6 +1,5 @@
 package dev.fermata.node.gateway;
 
-import dev.fermata.core.tuple.ClientQueries;
 import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.READ;
 import static dev.fermata.node.security.Role.SUBMIT;
@@ -18,6 +17,7 @@ import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.view.Stamps;
 import io.netty.util.AsciiString;
@@ -46,9 +46,7 @@ final class ClientRoutes {
     static ReadForm of(Tenant tenant, ByteString body) {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
       var queries =
-          form
-              .objects("queries", "A query", QUERY_FIELDS)
-              .stream()
+          form.objects("queries", "A query", QUERY_FIELDS).stream()
               .map(query -> query(tenant, query))
               .toList();
       var after =

@@ -1,7 +1,5 @@
 package dev.fermata.node.gateway;
 
-import dev.fermata.core.inspect.Page;
-import dev.fermata.core.inspect.LabelOrder;
 import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.DEPLOY;
 import static dev.fermata.node.security.Role.READ;
@@ -10,6 +8,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Coverage;
+import dev.fermata.core.inspect.LabelOrder;
+import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;

@@ -1,6 +1,5 @@
 package dev.fermata.node.gateway;
 
-import dev.fermata.core.inspect.LabelOrder;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.cluster.Admin;
@@ -13,6 +12,7 @@ import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Coverage;
 import dev.fermata.core.inspect.Inspector;
+import dev.fermata.core.inspect.LabelOrder;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;

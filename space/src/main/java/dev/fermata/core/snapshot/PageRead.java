@@ -1,6 +1,5 @@
 package dev.fermata.core.snapshot;
 
-import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
@@ -16,6 +15,7 @@ import dev.fermata.core.schema.ReadCursor;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -429,8 +429,7 @@ final class PageRead {
     if (!shardQuery.laterParts.isEmpty()) {
       return new ShardQuery(shardQuery.query, shardQuery.firstMapShard, shardQuery.laterParts);
     }
-    boolean hasMore =
-        goesShardByShard(shardQuery) && shardQuery.firstMapShard + 1 < firstMapShards;
+    boolean hasMore = goesShardByShard(shardQuery) && shardQuery.firstMapShard + 1 < firstMapShards;
     return hasMore
         ? ShardQuery.whole(shardQuery.query, shardQuery.firstMapShard + 1, firstMapShards)
         : firstShardQueryOf(shardQuery.query + 1);

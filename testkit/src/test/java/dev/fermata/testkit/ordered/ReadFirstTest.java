@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadFirstTest {
   private record Name(String name) {}
 
-  private record Cents(long cents) {}
+  private record Misfit(int name, long cents) {}
 
   private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
   private static final Bid A = new Bid("a", 10, Grade.BEST, NOON.plusMillis(500));
@@ -126,7 +126,7 @@ class ReadFirstTest {
 
   @Test
   void aMalformedTuplePausesItOnlyWithinItsRange() {
-    cluster.put(Channels.named("bids", Cents.class).at("lot"), new Cents(25));
+    cluster.put(Channels.named("bids", Misfit.class).at("lot"), new Misfit(1, 25));
 
     assertThat(resultOf(start("shortlist", "cents", false, 2))).isEqualTo("a b");
     assertThat(start("shortlist", "cents", false, 3).paused().getReason())

@@ -1,6 +1,5 @@
 package dev.fermata.verification.simulation;
 
-import dev.fermata.verification.simulation.load.AuctionLoad;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.ControlRequest;
@@ -13,6 +12,7 @@ import dev.fermata.verification.history.History;
 import dev.fermata.verification.simulation.faults.FaultInjector;
 import dev.fermata.verification.simulation.faults.RollingUpgrade;
 import dev.fermata.verification.simulation.load.ArchiveClient;
+import dev.fermata.verification.simulation.load.AuctionLoad;
 import dev.fermata.verification.simulation.load.BackupClient;
 import dev.fermata.verification.simulation.load.ClientLoad;
 import dev.fermata.verification.simulation.load.DialogueLoad;

@@ -307,7 +307,12 @@ class SpaceModelTest {
       var answers = new ArrayList<Checked>();
       var scheduler = new LaneScheduler(0, new VirtualLoop(0), budgets, Monitor.NONE);
       new SnapshotReader(
-              eitherReplica(), deadlines(), scheduler, new TimestampCache(_ -> {}), _ -> {}, Runnable::run)
+              eitherReplica(),
+              deadlines(),
+              scheduler,
+              new TimestampCache(_ -> {}),
+              _ -> {},
+              Runnable::run)
           .check(check, answers::add);
       if (!answers.isEmpty() && !hasExpired(snapshot, answers.getFirst().getExpired())) {
         settleBelow(snapshot);

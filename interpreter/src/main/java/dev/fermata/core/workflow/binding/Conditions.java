@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow.binding;
 
-import dev.fermata.core.schema.Sort;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Is;
@@ -8,6 +7,7 @@ import dev.fermata.core.schema.AnyOf;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Sort;
 import dev.fermata.core.schema.Values;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Outlines;

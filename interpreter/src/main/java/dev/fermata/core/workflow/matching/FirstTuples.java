@@ -3,8 +3,8 @@ package dev.fermata.core.workflow.matching;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;

@@ -1,9 +1,9 @@
 package dev.fermata.core.workflow.matching;
 
-import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What only the program's records can tell about the tuples that a match looks at. */

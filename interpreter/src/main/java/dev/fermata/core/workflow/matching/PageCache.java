@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow.matching;
 
-import dev.fermata.core.tuple.RowId;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
@@ -13,6 +12,7 @@ import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.TupleName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.tuple.TupleName;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;

@@ -1,6 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.TupleName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import dev.fermata.core.schema.StoredIndex;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Outlines;
 import dev.fermata.core.tuple.Times;
+import dev.fermata.core.tuple.TupleName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

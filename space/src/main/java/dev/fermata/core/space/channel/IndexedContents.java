@@ -1,8 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.Ordering;
-import dev.fermata.core.tuple.RowId;
-import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.port.Store;
@@ -16,7 +13,10 @@ import dev.fermata.core.schema.StoredMany;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.MultisetHash;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
+import dev.fermata.core.tuple.TupleName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -1,12 +1,12 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.TupleName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -128,7 +128,8 @@ final class SortedIndex {
   }
 
   private void visit(Pattern pattern, RowId from, Visitor visitor) {
-    var group = groupOf(equalities(pattern).stream().map(it -> Json.canonical(it.getEqual())).toList());
+    var group =
+        groupOf(equalities(pattern).stream().map(it -> Json.canonical(it.getEqual())).toList());
     var first = entryIn(group, from);
     var end = group.end();
     var asked = Ordering.of(pattern);

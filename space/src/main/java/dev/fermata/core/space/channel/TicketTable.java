@@ -1,6 +1,5 @@
 package dev.fermata.core.space.channel;
 
-import dev.fermata.core.tuple.TupleName;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import dev.fermata.core.schema.TicketId;
 import dev.fermata.core.schema.TicketPage;
 import dev.fermata.core.schema.TicketRequest;
 import dev.fermata.core.schema.TicketShare;
+import dev.fermata.core.tuple.TupleName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.tuple.RowId;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

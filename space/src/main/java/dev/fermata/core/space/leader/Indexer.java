@@ -1,24 +1,24 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.space.channel.SortedTuples;
-import dev.fermata.core.schema.Query;
-import dev.fermata.core.schema.Party;
-import dev.fermata.core.schema.Read;
-import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.ExtendIndex;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
+import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.space.channel.Channels;
 import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
+import dev.fermata.core.space.channel.SortedTuples;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,7 +107,9 @@ final class Indexer {
     // sorted one only if that scan is long.
     if (Ordering.isIn(query.getPattern()) || isLookUp(request.getRead())) {
       sortedPlaces.use(query);
-    } else if (request.hasRead() && !query.getEveryKey() && builds.size() < MAX_CHANNELS_FOR_READS) {
+    } else if (request.hasRead()
+        && !query.getEveryKey()
+        && builds.size() < MAX_CHANNELS_FOR_READS) {
       if (!builds.containsKey(query.getPattern().getChannel())) {
         buildForRead(query.getPattern());
       }

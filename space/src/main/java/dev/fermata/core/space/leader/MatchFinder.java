@@ -1,19 +1,19 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.schema.Query;
-import dev.fermata.core.tuple.RowId;
-import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.space.Escrow;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.FreeSearch;
 import dev.fermata.core.space.channel.Slice;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashMap;
 import java.util.List;

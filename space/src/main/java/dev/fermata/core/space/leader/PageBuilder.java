@@ -1,9 +1,5 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.schema.StoredTuple;
-import dev.fermata.core.tuple.Ordering;
-import dev.fermata.core.tuple.RowId;
-import dev.fermata.core.tuple.TupleName;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.schema.Page;
@@ -11,12 +7,16 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Read;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.schema.StoredTuple;
 import dev.fermata.core.space.RecentDeltas;
 import dev.fermata.core.space.Space;
 import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.space.leader.UndoSet.Copies;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.tuple.TupleName;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -116,10 +116,7 @@ final class PageBuilder {
               if (position != null && !SerialOrder.isBefore(read.getPosition(), position)) {
                 for (var change : channelPart.changes()) {
                   if (matches.test(change.tuple())) {
-                    undo.add(
-                        rowOf(from.key(), change.tuple()),
-                        change.tuple(),
-                        -change.amount());
+                    undo.add(rowOf(from.key(), change.tuple()), change.tuple(), -change.amount());
                   }
                 }
               }
@@ -163,7 +160,10 @@ final class PageBuilder {
       return fillChanged();
     } else if (ordering != null || (query.getEveryKey() && space.channels.sorted.canList(query))) {
       space.channels.sorted.visit(
-          query, from, Math.min(read.getLimit(), budgets.sliceTuples()) + 1, (row, stored) -> examine(row, stored, slice));
+          query,
+          from,
+          Math.min(read.getLimit(), budgets.sliceTuples()) + 1,
+          (row, stored) -> examine(row, stored, slice));
       return page.getNext().isEmpty();
     }
     return query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);

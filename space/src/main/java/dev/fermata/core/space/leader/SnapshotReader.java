@@ -1,6 +1,5 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.tuple.Ordering;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +25,7 @@ import dev.fermata.core.space.channel.Slice;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.MultisetHash;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.port.timing.ShardTimings;
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.ShardTimings;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SortedFields;

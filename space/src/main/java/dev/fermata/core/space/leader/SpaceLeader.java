@@ -91,12 +91,12 @@ public final class SpaceLeader {
     this.loop = loop;
     this.host = host;
     this.deadlines = new DeadlineQueue(loop);
-    this.indexer =
-        new Indexer(space.channels, deadlines, scheduler, host);
+    this.indexer = new Indexer(space.channels, deadlines, scheduler, host);
     this.finder = new MatchFinder(space, deadlines, scheduler.budgets());
     this.timestampCache = new TimestampCache(sequencer);
     this.snapshotReader =
-        new SnapshotReader(space, deadlines, scheduler, timestampCache, indexer::buildSortedFor, host::confirm);
+        new SnapshotReader(
+            space, deadlines, scheduler, timestampCache, indexer::buildSortedFor, host::confirm);
     this.changeWaiters = new ChangeWaiters(space, deadlines);
     this.freeCopyWaiters = new FreeCopyWaiters(deadlines, loop.random(), finder::mayHaveFreeCopies);
     this.watchers =

@@ -1,8 +1,8 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.tuple.RowId;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Budgets;
+import dev.fermata.core.tuple.RowId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,11 @@
 package dev.fermata.verification.simulation.load;
 
-import java.util.function.BiConsumer;
-import dev.fermata.core.tuple.SerialOrder;
-import dev.fermata.core.tuple.Patterns;
-import dev.fermata.core.program.ServiceSettings;
-import dev.fermata.core.view.Stamps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
@@ -20,6 +16,9 @@ import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.simulation.load.BidHistory.Answer;
 import dev.fermata.verification.simulation.load.BidHistory.Placed;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +86,8 @@ public final class AuctionLoad {
       var none = ServiceSettings.of(Map.of());
       clients.<Admin.Deployed>expectSuccess(
           "a deploy",
-          (lane, then) -> lane.admin().deploy(namespace, PROGRAM, none, Set.of(), Stamps.NONE, then),
+          (lane, then) ->
+              lane.admin().deploy(namespace, PROGRAM, none, Set.of(), Stamps.NONE, then),
           _ -> {});
       IntStream.range(0, FIRST_BIDS / PUTS_AT_ONCE).forEach(_ -> bid(clients, PUTS_AT_ONCE));
     }
@@ -104,7 +105,8 @@ public final class AuctionLoad {
     for (int i = 0; i < 6; i++) {
       var id = namespace.stored("auction-" + i);
       started.add(id);
-      clients.later(id, random.between(0, millis), () -> run(id, random.chance(0.6), search(false)));
+      clients.later(
+          id, random.between(0, millis), () -> run(id, random.chance(0.6), search(false)));
     }
     clients.later("an expiry", random.between(0, millis), this::defineExpiry);
   }
@@ -152,7 +154,8 @@ public final class AuctionLoad {
             .mapToObj(_ -> Map.of("channel", Auctions.CHANNEL, "key", lot(), "tuple", newBid()))
             .toList();
     var body = LargeChannel.canonical(Map.of("put", puts));
-    at.<Status>expectSuccess(id, (lane, then) -> lane.clientService().transact(id, body, then), _ -> {});
+    at.<Status>expectSuccess(
+        id, (lane, then) -> lane.clientService().transact(id, body, then), _ -> {});
   }
 
   private Bid newBid() {
@@ -187,7 +190,10 @@ public final class AuctionLoad {
     var query = Query.newBuilder().setPattern(pattern).setEveryKey(search.lot().isEmpty()).build();
     int most = isLookUp ? Integer.MAX_VALUE : 3 * search.limit();
     new Paging(at, List.of(query), search.limit(), most)
-        .from(null, (position, rows) -> then.accept(new Answer(search, position, rows, most, !isLookUp, false)));
+        .from(
+            null,
+            (position, rows) ->
+                then.accept(new Answer(search, position, rows, most, !isLookUp, false)));
   }
 
   private void run(String id, boolean awards, Search search) {
@@ -204,7 +210,8 @@ public final class AuctionLoad {
             fail(id + " ended as " + ending);
           } else {
             var rows = rowsOf(search.lot(), Json.parse(ending.getResult()));
-            answers.add(new Answer(search, ending.getPosition(), rows, search.limit(), true, awards));
+            answers.add(
+                new Answer(search, ending.getPosition(), rows, search.limit(), true, awards));
           }
         });
   }
@@ -221,12 +228,16 @@ public final class AuctionLoad {
   private void defineExpiry() {
     var spec = json(Map.of("kind", "expiry", "channel", Auctions.CHANNEL, "field", "until"));
     clients.<Json>expectSuccess(
-        EXPIRY, (lane, then) -> lane.triggers().define(namespace.stored(EXPIRY), spec, then), _ -> {});
+        EXPIRY,
+        (lane, then) -> lane.triggers().define(namespace.stored(EXPIRY), spec, then),
+        _ -> {});
   }
 
   private void deleteExpiry(Clients at, Runnable then) {
     at.<Json>retryUntilKnown(
-        EXPIRY, (lane, done) -> lane.triggers().delete(namespace.stored(EXPIRY), done), _ -> then.run());
+        EXPIRY,
+        (lane, done) -> lane.triggers().delete(namespace.stored(EXPIRY), done),
+        _ -> then.run());
   }
 
   private void readChanges(Position after) {
@@ -281,7 +292,8 @@ public final class AuctionLoad {
               } else {
                 from(page.next(), then);
               }
-            } else if (!(outcome instanceof Outcome.Refused<?>(var why, _) && why == Outcome.Why.GONE)) {
+            } else if (!(outcome instanceof Outcome.Refused<?>(var why, _)
+                && why == Outcome.Why.GONE)) {
               fail("a page of bids was met with " + outcome);
             }
           });

@@ -43,7 +43,10 @@ final class BidHistory {
   static Bid bidOf(Json tuple) {
     var until = (Json.Text) requireNonNull(tuple.at(List.of("until")));
     return new Bid(
-        numberOf(tuple, "number"), numberOf(tuple, "price"), numberOf(tuple, "grade"), until.value());
+        numberOf(tuple, "number"),
+        numberOf(tuple, "price"),
+        numberOf(tuple, "grade"),
+        until.value());
   }
 
   static Placed placed(String lot, ByteString tuple) {

@@ -20,7 +20,13 @@ public final class Auctions {
    * @param own a bid that the workflow puts before it reads
    */
   public record Search(
-      String lot, int grade, int leastPrice, boolean descends, int limit, int waitMillis, Bid own) {}
+      String lot,
+      int grade,
+      int leastPrice,
+      boolean descends,
+      int limit,
+      int waitMillis,
+      Bid own) {}
 
   public record Shortlist(List<Copies<Bid>> bids) {}
 
