@@ -10,6 +10,7 @@ import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.inspect.HistoryExporter;
+import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
@@ -183,6 +184,10 @@ final class LimitsPage {
                   bytes("A request's JSON body", Limits.MAX_BODY_BYTES, REFUSED),
                   bytes("A workflow's id", Limits.MAX_ID_BYTES, REFUSED),
                   count("Labels in a filter or a condition", Labels.MAX_WANTED, REFUSED),
+                  count(
+                      "Workflows in a list that is counted, or sorted by a label",
+                      Inspector.MAX_WHOLE_LIST,
+                      REFUSED),
                   count("Fields in a match", Limits.MAX_MATCH_FIELDS, REFUSED),
                   count("The `limit` of a page of a read", Snapshots.MAX_ROWS, REFUSED),
                   count(

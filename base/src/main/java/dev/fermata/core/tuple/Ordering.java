@@ -74,12 +74,12 @@ public final class Ordering {
         .build();
   }
 
-  /** The last row of this key that the pattern matches, or null if it has no such bound. */
-  public @Nullable RowId last(ByteString key) {
+  /** Whether the row comes after the last one that the pattern matches in its channel. */
+  public boolean isBeyondBound(RowId row) {
     var bound = sort.getSort();
-    return bound.getLastValue().isEmpty()
-        ? null
-        : new RowId(bound.getLastValue(), key, new TupleName(bound.getLastName()));
+    return !bound.getLastValue().isEmpty()
+        && new RowId(bound.getLastValue(), row.key(), new TupleName(bound.getLastName()))
+            .isBefore(row);
   }
 
   public RowId rowOf(ByteString key, ByteString tuple) {

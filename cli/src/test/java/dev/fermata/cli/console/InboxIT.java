@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -122,6 +123,26 @@ class InboxIT {
         .contains("list-2", "approver=dan")
         .doesNotContain("list-1");
     assertThat(run("show", "list-3").succeeds()).contains("buyer=bolt", "{\"now\":\"approval\"}");
+  }
+
+  @Test
+  void anInboxIsSortedByALabelAndCounted() {
+    IntStream.range(0, 12).forEach(n -> request("sorted-" + n, "" + (100 * n - 250), "sam"));
+    var inbox = Filter.running().withLabel("approver", "sam");
+
+    var first = client.workflows(inbox.descending("buyer"), 7, null);
+    var second = client.workflows(inbox.descending("buyer"), 7, first.next());
+
+    assertThat(
+            Stream.concat(first.workflows().stream(), second.workflows().stream()).map(Status::id))
+        .containsExactlyElementsOf(
+            IntStream.range(0, 12).mapToObj(n -> "sorted-" + (11 - n)).toList());
+    assertThat(second.next()).isNull();
+    assertThat(client.count(inbox)).isEqualTo(12);
+    assertThat(run("list", "--label", "approver=sam", "--count").succeeds().strip())
+        .isEqualTo("12");
+    assertThat(run("list", "--label", "approver=sam", "--order", "label.buyer").succeeds())
+        .containsSubsequence("sorted-0 ", "sorted-2 ", "sorted-3 ", "sorted-11 ");
   }
 
   @Test

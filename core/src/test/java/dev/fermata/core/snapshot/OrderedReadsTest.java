@@ -192,19 +192,21 @@ class OrderedReadsTest {
     assertThat(costOfAPut(rig, "t/quiet", 2)).isLessThanOrEqualTo(alone);
   }
 
-  @Test
-  void aClaimOnTheFirstRowsIsJudgedByThoseAlone() {
+  /** More rows than a slice has are counted by a counter, which is built from the index. */
+  @ParameterizedTest
+  @CsvSource({"20, 200", "600, 8000"})
+  void aClaimOnTheFirstRowsIsJudgedByThoseAlone(int rows, int maxWork) {
     var rig = filled(_ -> "big");
     var pattern = query("t/big", null, null, "-month").getPattern();
     var last =
-        read(rig, query("t/big", null, null, "-month"), 20, null).results().getFirst().getLast();
+        read(rig, query("t/big", null, null, "-month"), rows, null).results().getFirst().getLast();
     rig.loop.runFor(5_000);
     var bound = new Ordering(pattern.getConditions(0)).rowOf(last.getKeyBytes(), last.getTuple());
-    var claim = Claim.newBuilder().setPattern(Ordering.upTo(pattern, bound)).setMax(20).build();
+    var claim = Claim.newBuilder().setPattern(Ordering.upTo(pattern, bound)).setMax(rows).build();
     long before = work(rig);
 
     assertThat(staleAmong(rig, claim)).isEmpty();
-    assertThat(work(rig) - before).isLessThan(200);
+    assertThat(work(rig) - before).isLessThan(maxWork);
     rig.commitNow(List.of(Messages.delta("t/big", "{'month':10}", 1)));
     assertThat(staleAmong(rig, claim)).isEmpty();
     rig.commitNow(List.of(Messages.delta("t/big", "{'month':12}", 1)));

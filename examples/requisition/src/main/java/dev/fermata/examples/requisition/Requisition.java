@@ -2,6 +2,7 @@ package dev.fermata.examples.requisition;
 
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
+import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Message;
@@ -53,6 +54,8 @@ public final class Requisition {
 
   public record Unit() {}
 
+  public record Requester(String name) {}
+
   /**
    * @param reminder 0 for the first mail
    */
@@ -82,6 +85,7 @@ public final class Requisition {
       Operation.of("warehouse", "pack", Receipt.class).keyed().onCancel("unpack");
 
   private static final int MAX_APPROVERS = 8;
+  private static final int DEAREST = 3;
   private static final int REMINDERS = 2;
   private static final Duration BETWEEN_MAILS = Duration.ofDays(1);
 
@@ -119,6 +123,13 @@ public final class Requisition {
     return order;
   }
 
+  /** A report of a requester's dearest orders. It costs the same however many there are. */
+  @Workflow(readOnly = true)
+  public static List<Order> dearest(Flow flow, Requester requester) {
+    var byCost = ISSUED.at(requester.name()).descending("total.cents");
+    return flow.readFirst(byCost, DEAREST).stream().map(Copies::tuple).toList();
+  }
+
   /** One branch hears both mailboxes, so an amendment is either before an approval or after it. */
   private void getApproval(Flow flow, String approver) {
     var asking = flow.spawn(branch -> askAndRemind(branch, approver));
@@ -140,6 +151,7 @@ public final class Requisition {
   /** The label goes with this branch, so the requisition leaves the inbox however that ends. */
   private static void askAndRemind(Flow flow, String approver) {
     flow.label("approver", approver);
+    flow.label("due", flow.now().plus(BETWEEN_MAILS.multipliedBy(REMINDERS + 1)).toString());
     for (int reminder = 0; reminder <= REMINDERS; reminder++) {
       flow.call(ASK, new Mail(approver, flow.id(), reminder));
       flow.sleep(BETWEEN_MAILS);

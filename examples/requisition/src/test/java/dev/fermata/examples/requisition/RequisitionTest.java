@@ -23,6 +23,7 @@ import dev.fermata.examples.requisition.Requisition.Unit;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,26 @@ class RequisitionTest {
     approve("eli");
     assertThat(inbox("eli")).isEmpty();
     assertThat(run.progress(Progress.class).stage()).isEqualTo(Stage.PACKING);
+  }
+
+  @Test
+  void anInboxIsSortedByWhatIsDueFirst() {
+    cluster.skip(Duration.ofHours(1));
+    var later = raise(1);
+
+    assertThat(cluster.labelled("approver", "dana", "due")).containsExactly(run.id(), later.id());
+  }
+
+  @Test
+  void theReportHasTheDearestOrders() {
+    for (long cents : List.of(900L, 5_000L, 70L, 1_000L)) {
+      var order = new Order("r" + cents, "desk", new Total(1, cents), List.of(), "p");
+      cluster.put(Requisition.ISSUED.at("ann"), order);
+    }
+
+    assertThat(cluster.start("dearest", new Requisition.Requester("ann")).resultJson())
+        .containsSubsequence("r5000", "r1000", "r900")
+        .doesNotContain("r70");
   }
 
   @Test

@@ -139,7 +139,6 @@ final class SortedIndex {
       first = Arrays.compareUnsigned(low, first) > 0 ? low : first;
       end = group.and(span.to().toByteArray()).bytes();
     }
-    var last = asked == null ? null : asked.last(pattern.getChannel().getKeyBytes());
     if (Arrays.compareUnsigned(first, end) < 0) {
       store.scan(
           first,
@@ -149,7 +148,7 @@ final class SortedIndex {
             var value = ByteString.copyFrom(parts.part());
             var key = ByteString.copyFrom(parts.part());
             var row = new RowId(value, key, TupleName.of(parts.raw()));
-            return (last == null || !last.isBefore(row))
+            return (asked == null || !asked.isBeyondBound(row))
                 && visitor.visit(row, ByteBuffer.wrap(age).getLong());
           });
     }

@@ -228,15 +228,13 @@ public final class AuctionLoad {
   private void defineExpiry() {
     var spec = json(Map.of("kind", "expiry", "channel", Auctions.CHANNEL, "field", "until"));
     clients.<Json>expectSuccess(
-        EXPIRY,
-        (lane, then) -> lane.triggers().define(namespace.stored(EXPIRY), spec, then),
-        _ -> {});
+        EXPIRY, (lane, then) -> lane.triggers().in(namespace).define(EXPIRY, spec, then), _ -> {});
   }
 
   private void deleteExpiry(Clients at, Runnable then) {
     at.<Json>retryUntilKnown(
         EXPIRY,
-        (lane, done) -> lane.triggers().delete(namespace.stored(EXPIRY), done),
+        (lane, done) -> lane.triggers().in(namespace).delete(EXPIRY, done),
         _ -> then.run());
   }
 
