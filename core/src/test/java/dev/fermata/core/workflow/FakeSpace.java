@@ -29,6 +29,12 @@ public final class FakeSpace {
   /** When all tuples came. */
   Position putAt = Position.getDefaultInstance();
 
+  /** Its pages have no positions unless the run asks for them, as if they were guessed. */
+  boolean guesses;
+
+  private Position applied = Position.getDefaultInstance();
+  private final Map<String, Position> lastPuts = new HashMap<>();
+
   int finds;
 
   /** The position of a new snapshot. */
@@ -41,7 +47,25 @@ public final class FakeSpace {
     return this;
   }
 
+  /** The same in a commit with a new position, which dates all tuples of its channel if it puts. */
+  void commit(String channel, int n, long copies) {
+    with(channel, n, copies);
+    applied = applied.toBuilder().setCounter(applied.getCounter() + 1).build();
+    if (copies > 0) {
+      lastPuts.put(channel, applied);
+    }
+  }
+
   Found find(Find find) {
+    var page = page(find).toBuilder();
+    if (guesses && !find.getNeedsDates()) {
+      page.getRowsBuilderList().forEach(Row.Builder::clearFirstPut);
+      return page.build();
+    }
+    return (applied.getCounter() == 0 ? page : page.setApplied(applied)).build();
+  }
+
+  private Found page(Find find) {
     finds++;
     if (lags && !find.getLinearizable()) {
       return Found.getDefaultInstance();
@@ -59,11 +83,12 @@ public final class FakeSpace {
       var all = MultisetHash.of(rows);
       found.setTotal(all.copies()).setHash(all.hash());
     }
+    var date = lastPuts.getOrDefault(find.getPattern().getChannel().getName(), putAt);
     int first = found.getSteered() ? 1 : 0;
     int next = find.getAfter().isEmpty() ? first : Integer.parseInt(find.getAfter().toStringUtf8());
     long missing = find.getCopies() == 0 ? Long.MAX_VALUE : find.getCopies();
     for (; next < rows.size() && missing > 0 && found.getRowsCount() < PAGE_ROWS; next++) {
-      found.addRows(rows.get(next).toBuilder().setFirstPut(putAt));
+      found.addRows(rows.get(next).toBuilder().setFirstPut(date));
       missing -= rows.get(next).getCount();
     }
     return found.setNext(ByteString.copyFromUtf8(next < rows.size() ? "" + next : "")).build();

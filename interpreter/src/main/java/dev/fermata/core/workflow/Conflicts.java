@@ -134,6 +134,19 @@ match after the reply. If the channel's tuples answer nobody, declare it with as
             .formatted(where, reply, why, OVER_A_REPLY));
   }
 
+  static Stop overATakenReply(String channel, Location where) {
+    return new Stop(
+        REASON,
+"""
+%s: It would look for a tuple on %s. Its retry has already taken one that fits, which may \
+have been the reply to the run before it. %s.
+Nothing was committed. Resume the workflow with --waive if that tuple was no reply. Otherwise \
+cancel the workflow. The cure in the program is to keep requests and replies on different \
+channels, or to tell them apart by their patterns. If the channel's tuples answer nobody, \
+declare it with asStock()."""
+            .formatted(where, channel, OVER_A_REPLY));
+  }
+
   /**
    * @param sender the branch that waits for a new deed, or null if the run has returned
    */

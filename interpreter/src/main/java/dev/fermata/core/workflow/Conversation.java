@@ -11,6 +11,7 @@ import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.workflow.matching.Dates;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,8 @@ public final class Conversation {
 
   /** Whether a run before the last cut had said this. It then keeps the date of that run. */
   private static boolean isRepeated(ConversationStateOrBuilder state, Saying saying) {
-    return state.hasDoubt() && saying.getAfter().equals(state.getDoubt().getSaidAfter());
+    return state.hasWaivedSince()
+        || (state.hasDoubt() && saying.getAfter().equals(state.getDoubt().getSaidAfter()));
   }
 
   /**
@@ -196,33 +198,34 @@ public final class Conversation {
       dated = dated.toBuilder().setReadAt(readAt).build();
     }
     if (mayHoldAReply(match, finding)) {
-      var cameAt = pages.cameBy(match.wants(), finding, match::mayCarryAReply);
-      dated = dated.toBuilder().setReplyTo(admit(branch, match, finding, cameAt)).build();
+      var dates = pages.datesOf(match.wants(), finding, match::mayCarryAReply);
+      dated = dated.toBuilder().setReplyTo(admit(branch, match, finding, dates)).build();
     }
-    if (dated.getReplyTo() == 0 && guard.isBehind()) {
-      // Further copies of a tuple without fields bring no new value.
-      guard.noteNewData(
-          Inputs.hashOf(match.digest(), finding),
-          pages.cameBy(match.wants(), finding, it -> !match.takesBareCopies(it)));
-    }
+    guard.noteData(Inputs.hashOf(match.digest(), finding), pages.seenUntil());
     return dated;
   }
 
-  /**
-   * Returns the `reply_to` of tuples that may be a reply. The guard may refuse them.
-   *
-   * @param putAt when the last of them was put, or null if that is unknown
-   */
-  long admit(Branch branch, Wait.Matching match, Finding finding, @Nullable Position putAt) {
-    boolean isUndated = state.getPredatesPositions() && Position.getDefaultInstance().equals(putAt);
-    var cameAt = isUndated ? null : putAt;
-    guard.admitTuples(branch, match, finding, cameAt);
+  /** Returns the `reply_to` of tuples that may be a reply. The guard may refuse them. */
+  long admit(Branch branch, Wait.Matching match, Finding finding, List<Dates> putAt) {
+    boolean isUndated =
+        state.getPredatesPositions() && Dates.latest(putAt).equals(Position.getDefaultInstance());
+    var dates = isUndated ? List.of(Dates.UNKNOWN) : putAt;
+    guard.admitTuples(branch, match, finding, dates);
+    if (state.hasWaivedSince()) {
+      noteSaying(); // It may have repeated a call, which takes no drain.
+      state.setEvents(journal.length());
+    }
+    var sayings = state.getSayingsList();
+    int count = sayings.size();
+    if (count > 0
+        && isRepeated(state, sayings.getLast())
+        && guard.data.isReadAgain(match, finding)) {
+      count--; // New data is no reply to what the retry has yet to say again.
+    }
+    var latest = Dates.latest(dates);
     long replyTo = 0;
-    for (var saying :
-        guard.readsAgain(match, finding) ? List.<Saying>of() : state.getSayingsList()) {
-      if (cameAt == null || SerialOrder.isBefore(saying.getAfter(), cameAt)) {
-        replyTo = saying.getEvents();
-      }
+    for (var saying : sayings.subList(0, count)) {
+      replyTo = SerialOrder.isBefore(saying.getAfter(), latest) ? saying.getEvents() : replyTo;
     }
     return replyTo;
   }
@@ -309,7 +312,21 @@ public final class Conversation {
       state.setSayings(1, merged).removeSayings(0);
     }
     var saying = Saying.newBuilder().setEvents(journal.length());
-    state.addSayings(after.getCounter() == 0 ? saying : saying.setAfter(after));
+    var date = state.hasWaivedSince() ? state.getWaivedSince() : after;
+    state.addSayings(date.getCounter() == 0 ? saying : saying.setAfter(date));
+  }
+
+  /**
+   * Keeps the tuples that a waiver lets through from passing for data at the next change. They are
+   * older than what the run says again, so that must keep the date of the run before it.
+   */
+  void noteWaiver(Position saidAfter) {
+    var since =
+        state.hasWaivedSince() ? SerialOrder.earlier(state.getWaivedSince(), saidAfter) : saidAfter;
+    state.setWaivedSince(since);
+    for (var saying : state.getSayingsBuilderList()) {
+      saying.setAfter(SerialOrder.earlier(saying.getAfter(), since));
+    }
   }
 
   /** Notes a reply, before it is journaled. */

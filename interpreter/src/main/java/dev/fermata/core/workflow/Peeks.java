@@ -9,6 +9,7 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.matching.Dates;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.List;
@@ -103,7 +104,7 @@ final class Peeks {
     }
     var tuple = seen.getPeeked();
     if (recorded == null) {
-      interpreter.conversation().guard().notePeek(peek, tuple);
+      interpreter.conversation().guard().data.notePeek(peek, tuple);
     }
     journal.record(branch, peek, seen.build());
     // A replay makes the memo too, since a migration can change its key.
@@ -135,20 +136,20 @@ final class Peeks {
       reading.pageCache().readLinearizably(true);
     }
     var match = peek.asMatch();
+    interpreter.conversation().guard().admitLook(branch, match);
     var fit = new RecordFit(match, interpreter.malformed(), interpreter.program().hash());
     var finding = reading.match(match.wants(), fit);
-    var cameAt = reading.pageCache().cameBy(match.wants(), finding, _ -> true);
+    var dates = reading.pageCache().datesOf(match.wants(), finding, _ -> true);
     reading = null;
     MalformedTuples.requireNoneLeftOut(branch, match, finding);
     if (finding.getPicksCount() > 0) {
       seen.setPeeked(finding.getPicks(0).getTuple());
     }
     if (interpreter.conversation().mayHoldAReply(match, finding)) {
-      seen.setReplyTo(interpreter.conversation().admit(branch, match, finding, cameAt));
+      seen.setReplyTo(interpreter.conversation().admit(branch, match, finding, dates));
     }
     if (seen.getReplyTo() > 0) {
-      calls.updateMemo(
-          keyOfTheDate(peek), cameAt == null ? ByteString.EMPTY : cameAt.toByteString());
+      calls.updateMemo(keyOfTheDate(peek), Dates.latest(dates).toByteString());
     }
   }
 
@@ -158,13 +159,12 @@ final class Peeks {
     if (date == null) {
       return 0;
     }
-    var body = date.getBody();
-    var cameAt = body.isEmpty() ? null : Stored.parse(Position.parser(), body.toByteArray());
+    var dates = List.of(Dates.at(Stored.parse(Position.parser(), date.getBody().toByteArray())));
     var finding = Finding.newBuilder().addPicks(SeenCopies.newBuilder().setTuple(tuple)).build();
-    return interpreter.conversation().admit(branch, peek.asMatch(), finding, cameAt);
+    return interpreter.conversation().admit(branch, peek.asMatch(), finding, dates);
   }
 
-  /** The memo that says when a peeked reply was put. It is empty if that is unknown. */
+  /** The memo that says when a peeked reply was put. */
   private ByteString keyOfTheDate(Wait.Peeking peek) {
     return Keys.lasting(Keys.derive(interpreter.start().getSecret(), 0, "peeked at", peek.memo()));
   }

@@ -7,17 +7,14 @@ import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.Doubt;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
-import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
-import java.util.ArrayList;
+import dev.fermata.core.workflow.matching.Dates;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * which are a retry by hand, a migration, a released prepare and the retry after a limit.
  *
  * <p>Invariant: without a waiver, a reply reaches only a run that has said again all that earlier
- * runs have said. After a cut without a review, that run must also have read the same.
+ * runs have said, and only if it is known to have come outside all {@link RetrySpans}. After a cut
+ * without a review, that run must also have read the same.
  */
 public final class ReplyGuard {
   private final Interpreter interpreter;
@@ -34,6 +32,8 @@ public final class ReplyGuard {
   private final ConversationState.Builder state;
   private final Conversation.Inherited inherited;
   private final boolean isCut;
+  private final RetrySpans spans;
+  final RetryData data;
   final OldCalls oldCalls;
 
   /** The position of the first saying that the cut has removed, or null if it has removed none. */
@@ -55,6 +55,8 @@ public final class ReplyGuard {
     this.state = state;
     this.inherited = inherited;
     isCut = journal.length() < state.getEvents();
+    spans = new RetrySpans(state);
+    data = new RetryData(interpreter, state);
     oldCalls = new OldCalls(interpreter, state);
     if (isCut) {
       cutSayings();
@@ -126,6 +128,9 @@ public final class ReplyGuard {
       state.getDoubtBuilder().setLasting(true);
     }
     if (calls.hasMemos() && calls.isWaived(keyOfAWaiver())) {
+      if (state.hasDoubt()) {
+        interpreter.conversation().noteWaiver(state.getDoubt().getSaidAfter());
+      }
       state.setReplyWaivers(state.getReplyWaivers() + 1).clearDoubt().setOrderWaived(true);
     }
     state.setHoldsRetryWaiver(
@@ -153,6 +158,9 @@ public final class ReplyGuard {
           && (mark.getWaits() == 0 || mark.getWaits() == hashOfWaits())) {
         doubt.removeMarks(i);
       }
+    }
+    if (doubt.getMarksCount() == 0) {
+      doubt.clearOldReads();
     }
     if (doubt.getMarksCount() < marks) {
       // The outside has heard all this already, so a cut unsays it even before the next drain.
@@ -206,11 +214,11 @@ public final class ReplyGuard {
   void admitMessage(Branch branch, String mailbox, int number) {
     if (isGuarding() && !repeatsAReply()) {
       var message = Objects.requireNonNull(interpreter.calls().message(mailbox, number));
-      boolean isUnread =
+      boolean isStale =
           contains(state.getDoubt().getUnreadList(), mailbox, number)
-              || (precedesTheData(message)
-                  && !contains(state.getDoubt().getOlderList(), mailbox, number));
-      refuseIf(isUnread || isInDoubt(), isUnread, branch, "a message to " + mailbox);
+              || (!contains(state.getDoubt().getOlderList(), mailbox, number)
+                  && spans.mayHold(Dates.of(message)));
+      refuseIf(isStale || isInDoubt(), isStale, branch, "a message to " + mailbox);
     }
   }
 
@@ -219,109 +227,52 @@ public final class ReplyGuard {
    */
   void admitPost(Branch branch, Intent deed, Answer answer) {
     if (isGuarding() && !repeatsAReply() && oldCalls.wasOut(deed.getCall())) {
-      boolean isUnread = precedesTheData(answer);
+      boolean isStale = spans.mayHold(Dates.of(answer));
       refuseIf(
-          isUnread || isInDoubt(), isUnread, branch, "the answer to " + Descriptions.subject(deed));
+          isStale || isInDoubt(), isStale, branch, "the answer to " + Descriptions.subject(deed));
     }
   }
 
-  /**
-   * @param cameAt when the last of them was put, or null if that is unknown
-   */
-  void admitTuples(Branch branch, Wait.Matching match, Finding finding, @Nullable Position cameAt) {
+  void admitTuples(Branch branch, Wait.Matching match, Finding finding, List<Dates> dates) {
     if (!isGuarding() || repeatsAReply()) {
       return;
     }
-    var doubt = state.getDoubt();
-    boolean wasEmpty = doubt.getEmptyLooksList().contains(match.digest());
-    boolean wasAwaited = !wasEmpty && mayHaveBeenAwaited(match, finding);
-    boolean wasFalse =
-        !wasAwaited && !match.hasExpired() && doubt.getFalseMatchesList().contains(match.digest());
-    boolean followsAFalseMatch =
-        !wasEmpty && doubt.getSaidAtFalseMatchesList().contains(interpreter.outputs().hash());
-    boolean isData =
-        wasFalse
-            || (isData(match)
-                && ((followsAFalseMatch && !wasAwaited) || hasFoundBefore(match, finding)));
-    boolean isOlder = cameAt != null && !SerialOrder.isBefore(doubt.getRetriedAt(), cameAt);
-    boolean isSilent = interpreter.outputs().hash() == doubt.getSaidAtCut();
-    if (readsAgain(match, finding)
-        || (wasFalse && interpreter.outputs().hash() == 0)
-        || (isSilent && !doubt.getKnowsDataChannels() && match.timer() == null)
-        || (isData && isOlder && !wasEmpty && match.onlyRead() != null)
-        || (cameAt != null && !SerialOrder.isBefore(doubt.getSaidAfter(), cameAt))) {
+    boolean isStale = dates.stream().anyMatch(spans::mayHold);
+    var saidAfter = state.getDoubt().getSaidAfter();
+    if (!isStale && !(isInDoubt() && SerialOrder.isBefore(saidAfter, Dates.latest(dates)))) {
       return;
     }
-    boolean isUnread = isOlder && !isData && !match.hasExpired();
-    refuseIf(isUnread || isInDoubt(), isUnread, branch, "a tuple on " + match.subject());
+    if (data.includes(match, finding, isInDoubt())) {
+      data.noteTakes(match, finding, journal.position());
+    } else {
+      boolean passes =
+          data.isTheCause(match) && dates.stream().noneMatch(spans::earlierOnesMayHold);
+      refuseIf(!passes, isStale, branch, "a tuple on " + match.subject());
+    }
   }
 
-  /** Whether {@link #noteNewData} would need the time of what the run reads now. */
+  /** Must precede each read of the space. */
+  void admitLook(Branch branch, Wait.Matching match) {
+    if (isGuarding() && data.hasTakenWhatFits(match)) {
+      throw Conflicts.overATakenReply(match.subject(), branch.location());
+    }
+  }
+
+  /** Whether the run must know when the tuples were put that it reads now. */
   boolean needsDates() {
-    return isGuarding() && isBehind();
+    return isGuarding() && (isBehind() || spans.exist());
   }
 
   /**
-   * Notes when the tuples were put that a retry reads while it is behind. If it has had to wait for
-   * them, a reply may have come meanwhile.
+   * Notes a match of a retry. If it is behind and finds something else than the run before it, no
+   * reply that has come so far was given for that.
+   *
+   * @param seenUntil a position that follows every change which the match can have seen
    */
-  void noteNewData(long read, @Nullable Position putAt) {
-    var doubt = state.getDoubt();
-    if (putAt != null && doubt.hasRetriedAt() && !doubt.getFalseReadsList().contains(read)) {
-      state.getDoubtBuilder().setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), putAt));
+  void noteData(long read, Position seenUntil) {
+    if (isGuarding() && isBehind() && !state.getDoubt().getOldReadsList().contains(read)) {
+      spans.extendTo(seenUntil);
     }
-  }
-
-  /** Whether a reply came after what a retry has unsaid, and before the data that it has read. */
-  private boolean precedesTheData(Answer reply) {
-    var doubt = state.getDoubt();
-    return reply.hasCameAt()
-        && SerialOrder.isBefore(doubt.getSaidAfter(), reply.getCameAt())
-        && SerialOrder.isBefore(reply.getCameAt(), doubt.getRetriedAt());
-  }
-
-  /** Whether a retry reads this before it has said anything, as the run before it did. */
-  boolean readsAgain(Wait.Matching match, Finding finding) {
-    return isData(match)
-        && interpreter.outputs().hash() == state.getDoubt().getSaidAtCut()
-        && !state.getDoubt().getEmptyLooksList().contains(match.digest())
-        && !mayHaveBeenAwaited(match, finding);
-  }
-
-  /** After a cut without a review, nothing says which waits have timed out. */
-  private boolean mayHaveBeenAwaited(Wait.Matching match, Finding finding) {
-    var doubt = state.getDoubt();
-    return AwaitedTuples.mayInclude(doubt, match, finding)
-        || (match.timer() != null && isBehind() && !doubt.getKnowsDataChannels());
-  }
-
-  /** A channel may hold both data and replies, so only what the retry has read as data is that. */
-  private boolean hasFoundBefore(Wait.Matching match, Finding finding) {
-    var claims = interpreter.channels().claims();
-    return finding.getPicksCount() == 0
-        ? claims.needsSomeOf(match.wants().getFirst().pattern())
-        : finding.getPicksList().stream()
-            .map(it -> Patterns.exactly(match.wants().get(it.getWant()).channel(), it.getTuple()))
-            .allMatch(it -> claims.needsSomeOf(it) || hasPeeked(it));
-  }
-
-  private boolean hasPeeked(Pattern tuple) {
-    return state.getDoubt().getPeekedList().contains(Keys.hash(tuple.toByteString()));
-  }
-
-  /** A peek leaves no claim, but the run may go on to pin what it has been allowed to see. */
-  void notePeek(Wait.Peeking peek, ByteString tuple) {
-    if (tuple.isEmpty() || !state.hasDoubt() || !isData(peek.asMatch())) {
-      return;
-    }
-    long hash = Keys.hash(Patterns.exactly(peek.want().channel(), tuple).toByteString());
-    var peeked = union(List.of(hash), state.getDoubt().getPeekedList());
-    var latest = peeked.subList(0, Math.min(peeked.size(), Conversation.REMEMBERED));
-    state.getDoubtBuilder().clearPeeked().addAllPeeked(latest);
-  }
-
-  private boolean isData(Wait.Matching match) {
-    return !match.hasExpired() && state.getDoubt().getDataChannelsList().contains(match.subject());
   }
 
   /**
@@ -407,6 +358,8 @@ public final class ReplyGuard {
       state.removeSayings(state.getSayingsCount() - 1);
     }
     state.setMatchedUntil(Math.min(state.getMatchedUntil(), length));
+    long cutOff = inherited.terms() == null ? 0 : inherited.terms().getRepliedUntil();
+    state.setRepliedUntil(Math.min(Math.max(state.getRepliedUntil(), cutOff), length));
     if (firstUnsaid != null && length > 0) {
       // That saying has also followed the matches that stay.
       state.addSayingsBuilder().setEvents(length).setAfter(firstUnsaid);
@@ -419,7 +372,6 @@ public final class ReplyGuard {
     boolean unsays =
         said != state.getSaid()
             && (terms == null || !(terms.getAskedNobody() || terms.getWaived()));
-    boolean hadDoubt = state.hasDoubt();
     boolean wasBehind = isInDoubt();
     if (terms == null && (unsays || state.getWaits() != 0)) {
       addMark(state.getSaid() + state.getRead(), true);
@@ -440,53 +392,45 @@ public final class ReplyGuard {
           terms != null
               && (terms.hasPosition() || (wasBehind && state.getDoubt().getKnowsDataChannels()));
       var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
-      if (firstUnsaid != null && !(hadDoubt && wasBehind)) {
-        doubt.setSaidAfter(firstUnsaid).clearRetriedAt().clearDataChannels().clearOlder();
-        doubt.clearFalseMatches().clearEmptyLooks().clearSaidAtFalseMatches().clearPeeked();
-        for (var mailbox : interpreter.calls().mailboxes()) {
-          int until = interpreter.mailroom().deliveredTo(mailbox);
-          doubt.addOlderBuilder().setMailbox(mailbox).setUntil(until);
-        }
+      if (firstUnsaid != null) {
+        noteOlderMessages(doubt);
+        spans.open(firstUnsaid, wasBehind);
       }
-      if (terms != null) {
-        addData(doubt, terms, wasBehind);
+      data.noteCut(terms, firstUnsaid != null && !wasBehind, wasBehind, journal.length());
+      if (terms != null && terms.hasPosition()) {
+        doubt.clearOldReads().addAllOldReads(terms.getOldReadsList());
       }
-      if (terms != null && unsays) {
-        doubt.setRetriedAt(SerialOrder.later(doubt.getRetriedAt(), terms.getPosition()));
+      if (terms != null && terms.hasPosition() && unsays) {
+        spans.closeAt(terms.getPosition());
       }
     }
     noteShown();
     catchUp();
   }
 
-  private static void addData(Doubt.Builder doubt, RetryTerms terms, boolean wasBehind) {
-    var channels = union(doubt.getDataChannelsList(), terms.getDataChannelsList());
-    var empty = union(doubt.getEmptyLooksList(), terms.getEmptyLooksList());
-    // An empty look may find what has come only if each retry that is behind has begun there.
-    var kept = new ArrayList<>(doubt.getFalseMatchesList());
-    var added = new ArrayList<>(terms.getFalseMatchesList());
-    added.removeIf(it -> wasBehind && empty.contains(it) && !kept.contains(it));
-    kept.removeIf(it -> terms.hasPosition() && empty.contains(it));
-    doubt.clearDataChannels().addAllDataChannels(channels);
-    var said = union(doubt.getSaidAtFalseMatchesList(), terms.getSaidAtFalseMatchesList());
-    doubt.clearSaidAtFalseMatches().addAllSaidAtFalseMatches(said);
-    if (terms.hasPosition()) {
-      doubt.clearFalseReads().addAllFalseReads(terms.getFalseReadsList());
+  /** A message that came before the first retry may have no date. */
+  private void noteOlderMessages(Doubt.Builder doubt) {
+    if (!spans.exist()) {
+      doubt.clearOlder();
+      interpreter
+          .calls()
+          .mailboxes()
+          .forEach(it -> doubt.addOlderBuilder().setMailbox(it).setUntil(Integer.MAX_VALUE));
     }
-    if (!wasBehind) {
-      doubt.clearAwaited().clearAwaitedChannels();
+    for (var older : doubt.getOlderBuilderList()) {
+      int delivered = interpreter.mailroom().deliveredTo(older.getMailbox());
+      older.setUntil(Math.min(older.getUntil(), delivered));
     }
-    AwaitedTuples.add(doubt, terms.getAwaitedList());
-    doubt.clearEmptyLooks().addAllEmptyLooks(empty);
-    doubt.clearFalseMatches().addAllFalseMatches(union(kept, added));
-  }
-
-  private static <T> List<T> union(List<T> some, List<T> more) {
-    return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 
   private void noteMessages(RetryTerms terms) {
     if (terms.getWaived()) {
+      if (isBehind()) {
+        interpreter.conversation().noteWaiver(state.getDoubt().getSaidAfter());
+      }
+      if (firstUnsaid != null) {
+        interpreter.conversation().noteWaiver(firstUnsaid);
+      }
       state.clearDoubt().addAllDropped(terms.getMessagesList());
       state.setRetryWaivers(state.getRetryWaivers() + 1);
       return;

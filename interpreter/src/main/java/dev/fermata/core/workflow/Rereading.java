@@ -8,6 +8,7 @@ import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.SerialOrder;
+import dev.fermata.core.workflow.matching.Dates;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the space again for those matches of a {@link Replay} that rest on false claims. */
@@ -34,6 +36,7 @@ final class Rereading implements Replay.Reader {
    * A match that would now come out differently.
    *
    * @param read see {@link Wait.Matching#onlyRead}
+   * @param mayReplyOn those of its channels that are not stock
    * @param now null if it would now be blocked, or if it has timed out
    */
   record Change(
@@ -41,6 +44,7 @@ final class Rereading implements Replay.Reader {
       String channel,
       int digest,
       @Nullable ChannelId read,
+      List<ChannelId> mayReplyOn,
       boolean hasTimedOut,
       Finding was,
       @Nullable Finding now) {}
@@ -150,8 +154,8 @@ final class Rereading implements Replay.Reader {
       return false;
     }
     var pages = reader.interpreter().channels().pageCache();
-    var cameAt = pages.cameBy(reader.match().wants(), now, _ -> true);
-    return cameAt != null && !SerialOrder.isBefore(was.getReadAt(), cameAt);
+    var cameAt = Dates.latest(pages.datesOf(reader.match().wants(), now, _ -> true));
+    return !SerialOrder.isBefore(was.getReadAt(), cameAt);
   }
 
   private static boolean givesTheSame(Finding one, Finding other) {
@@ -181,6 +185,10 @@ final class Rereading implements Replay.Reader {
         match.subject(),
         match.digest(),
         match.onlyRead(),
+        IntStream.range(0, match.wants().size())
+            .filter(match::mayCarryAReply)
+            .mapToObj(it -> match.wants().get(it).channel())
+            .toList(),
         hasTimedOut,
         was,
         now);

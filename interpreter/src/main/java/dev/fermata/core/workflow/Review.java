@@ -245,18 +245,19 @@ public final class Review {
    */
   private Ruling.Builder retry(long match, @Nullable Replay foreseen) {
     var terms = RetryTerms.newBuilder().setPosition(present);
+    terms.addAllOldReads(original.readsFrom(match));
     var data = timeline.dataFrom(match);
     data.stream().map(Timeline.Read::channel).distinct().forEach(terms::addDataChannels);
     var empty = data.stream().filter(Timeline.Read::isEmpty);
     empty.map(Timeline.Read::digest).distinct().forEach(terms::addEmptyLooks);
-    for (var change : compared.changes.entrySet()) {
-      var it = change.getValue();
-      if (!it.hasTimedOut() && (it.was().getPicksCount() > 0 || change.getKey() == match)) {
-        terms.addDataChannels(it.channel()).addFalseMatches(it.digest());
-        terms.addFalseReads(Inputs.hashOf(it.digest(), it.was()));
-        terms.addSaidAtFalseMatches(timeline.saidAt(change.getKey()));
+    var first = compared.changes.get(match);
+    if (first != null && !first.hasTimedOut()) {
+      terms.addDataChannels(first.channel());
+      if (first.was().getPicksCount() == 0 && timeline.saidAt(match) == 0) {
+        terms.setCause(first.digest());
       }
     }
+    terms.setRepliedUntil(Math.min(match, repliedUntil()));
     terms.setAskedNobody(hasEnded() && !timeline.hasListenedAfter(match));
     terms.addAllMessages(timeline.messagesAfter(match)).addAllAwaited(timeline.awaitedSince(match));
     if (foreseen != null && terms.getMessagesCount() > 0) {
@@ -283,13 +284,31 @@ public final class Review {
     return progress;
   }
 
-  /** The first false match that no reply has followed, or null. */
+  /**
+   * The false match to retry first among those that no reply has followed, or null. What a match
+   * finds after the run has spoken may be the reply to that, as an approver's rewritten record is.
+   * So such a match goes before the earlier ones, and its tuple is dated as in a first run.
+   */
   private @Nullable Long firstUnanswered() {
-    long repliedUntil = timeline.repliedUntil(onlyChangedRead());
     if (compared.changes.isEmpty()) {
-      return firstFalse >= repliedUntil ? firstFalse : null;
+      return firstFalse >= repliedUntil() ? firstFalse : null;
     }
-    return compared.changes.ceilingKey(repliedUntil);
+    Long chosen = compared.changes.ceilingKey(repliedUntil());
+    var channels = new HashSet<ChannelId>();
+    for (var change : compared.changes.entrySet()) {
+      boolean isNew = channels.addAll(change.getValue().mayReplyOn());
+      if (isNew && chosen != null && change.getKey() > chosen) {
+        long spokeAt = timeline.spokeAt(change.getKey());
+        chosen = spokeAt > chosen ? compared.changes.ceilingKey(spokeAt) : chosen;
+      }
+    }
+    return chosen;
+  }
+
+  /** A reply has followed each match before this event. */
+  private long repliedUntil() {
+    long cutOff = history.getConversation().getRepliedUntil();
+    return Math.max(cutOff, timeline.repliedUntil(onlyChangedRead()));
   }
 
   /**

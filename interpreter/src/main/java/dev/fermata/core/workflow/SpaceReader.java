@@ -73,6 +73,7 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
   }
 
   private Finding find() throws PageWanted {
+    interpreter.conversation().guard().admitLook(branch, match);
     // A guess does not say when its tuple was put, so it would count as a reply.
     boolean mayHearAReply = interpreter.conversation().hasSpoken() && match.mayCarryAReply();
     channels().pageCache().allowGuesses(!mayHearAReply);

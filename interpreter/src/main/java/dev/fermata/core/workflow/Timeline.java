@@ -25,8 +25,9 @@ final class Timeline {
    *
    * @param channel empty if a wait has missed its tuple. If that comes later, it may be a reply
    * @param said what the run had said by then
+   * @param spokeAt the first event after it had said that
    */
-  record Read(String channel, int digest, boolean isEmpty, long said) {}
+  record Read(String channel, int digest, boolean isEmpty, long said, long spokeAt) {}
 
   private final Interpreter interpreter;
   private final NavigableMap<Long, Delivery> deliveries = new TreeMap<>();
@@ -164,6 +165,11 @@ final class Timeline {
     return Objects.requireNonNull(reads.get(match)).said();
   }
 
+  /** The first event after the last thing that the run had said by this match on the space. */
+  long spokeAt(long match) {
+    return Objects.requireNonNull(reads.get(match)).spokeAt();
+  }
+
   /** What the run has read as data from this match on, before it said anything more. */
   List<Read> dataFrom(long match) {
     var later = reads.tailMap(match, true);
@@ -199,7 +205,9 @@ final class Timeline {
     var finding = next.getFinding();
     boolean isEmpty = finding.getPicksCount() == 0 && finding.getCount() == 0;
     boolean hasMissed = Inputs.listens(match) && (match.hasExpired() || isEmpty);
-    reads.put(event, new Read(hasMissed ? "" : match.subject(), match.digest(), isEmpty, said));
+    reads.put(
+        event,
+        new Read(hasMissed ? "" : match.subject(), match.digest(), isEmpty, said, lastSaying));
     misses.noteResult(event, branch, match, isEmpty);
     var read = match.onlyRead();
     if (finding.hasReplyTo() && read != null) {

@@ -161,17 +161,34 @@ class PolledRepliesTest {
     assertThat(run.paused().getReason()).isEqualTo("conflict");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'',false", "ignores the fee,true"})
+  void aPeekAfterAFailedPinIsNoReplyInARetry(String how, boolean changesTheFee) {
+    failThePin(how, changesTheFee);
+
+    assertThat(run.result(Long.class)).isEqualTo(950);
+  }
+
+  /** The same run could have peeked at a record that its approver has rewritten. */
   @Test
-  void aPeekAfterAFailedPinIsNoReplyInARetry() {
+  void whatThatPeekSeesMayBeAReplyToAnEarlierMatch() {
+    failThePin("", true);
+
+    assertChangedSinceAReply(run);
+    run.accept();
+    assertThat(run.result(Long.class)).isEqualTo(1_900);
+  }
+
+  private void failThePin(String how, boolean changesTheFee) {
     cluster.put(Polls.FEE, new Amount(1));
-    start("pinsItsPrice", "");
+    start("pinsItsPrice", how);
     var question = boss.next();
     replace(PRICE, 900, 950);
-    replace(Polls.FEE, 1, 2);
+    if (changesTheFee) {
+      replace(Polls.FEE, 1, 2);
+    }
     question.answer(new Amount(0));
     boss.answer(it -> it);
-
-    assertThat(run.result(Long.class)).isEqualTo(1_900);
   }
 
   @ParameterizedTest

@@ -213,8 +213,9 @@ final class Polls {
   }
 
   @Workflow
-  static long pinsItsPrice(Flow flow, Text unused) {
-    var rate = flow.read(FEE);
+  static long pinsItsPrice(Flow flow, Text how) {
+    var fee = flow.read(FEE);
+    long rate = how.text().equals("ignores the fee") ? 1 : fee.cents();
     var price = flow.peek(PRICE).orElseThrow();
     flow.call(MAIL, new Text("please"));
     boolean isPinned = flow.tryRead(PRICE.exactly(price)).isPresent();
@@ -222,7 +223,7 @@ final class Polls {
     flow.call(ASK, new Amount(0));
     flow.count(LEASE); // A new claim has all of them checked before the next call.
     flow.call(ASK, latest);
-    return rate.cents() * flow.tryRead(PRICE.exactly(latest)).map(Amount::cents).orElse(0L);
+    return rate * flow.tryRead(PRICE.exactly(latest)).map(Amount::cents).orElse(0L);
   }
 
   @Workflow

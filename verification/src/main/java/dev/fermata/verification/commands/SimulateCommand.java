@@ -26,7 +26,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       description =
-          "The first of them. Those below 0 have an archive, and by default an eighth are.")
+          "The first of them. Those below 0 have an archive, and by default an eighth are. Those"
+              + " from 500000000000 on have a crowd of workflows that are rewound among replies.")
   @Nullable Long from;
 
   @Option(names = "--threads", description = "How many run at a time.")

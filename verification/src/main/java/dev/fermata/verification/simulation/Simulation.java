@@ -71,8 +71,8 @@ public final class Simulation {
   private final ReadOnlyPeriod readOnly;
   private final boolean upgrades;
 
-  private Simulation(World world, ClusterShape shape, boolean upgrades) {
-    this.upgrades = upgrades;
+  private Simulation(World world, ClusterShape shape, long seed) {
+    this.upgrades = RollingUpgrade.isPartOf(seed);
     this.services = new Services(world);
     this.world = world;
     this.history = world.history();
@@ -86,7 +86,7 @@ public final class Simulation {
     this.triggers = new TriggerLoad(fleet, clients, services);
     this.dossiers = new DossierLoad(fleet, clients, services);
     this.tenants = new TenantLoad(fleet, clients, services);
-    this.dialogues = new DialogueLoad(fleet, clients, services);
+    this.dialogues = new DialogueLoad(fleet, clients, services, seed);
     this.jobs = new JobLoad(fleet, clients);
     this.auctions = new AuctionLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
@@ -121,10 +121,7 @@ public final class Simulation {
           world.counts());
     }
     var simulation =
-        new Simulation(
-            world,
-            ClusterShape.draw(SeededRandom.of(world), seed < 0),
-            RollingUpgrade.isPartOf(seed));
+        new Simulation(world, ClusterShape.draw(SeededRandom.of(world), seed < 0), seed);
     LogWatch.over(world, simulation::runPhases);
     return simulation.judge(seed);
   }

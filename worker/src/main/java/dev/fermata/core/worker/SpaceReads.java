@@ -55,14 +55,16 @@ final class SpaceReads {
    * always asked, or the commit would keep holds elsewhere while it waited for that shard.
    */
   @Nullable Found guess(Find find, ConflictRetry retry) {
-    var staged = find.getLinearizable() || find.getNeedsDates() ? null : retry.offer(find);
+    if (find.getLinearizable() || find.getNeedsDates()) {
+      return null;
+    }
+    var staged = retry.offer(find);
     if (staged != null) {
       hasUncheckedOffer = true;
       return staged;
     }
     boolean allowed =
         guessed.size() < MAX_SPECULATIVE_READS
-            && !find.getLinearizable()
             && !guessed.contains(find.getPattern())
             && !router.isLeaderless(Groups.ofShard(shardOf(find)));
     var speculative = allowed ? speculativeReads.about(find) : null;

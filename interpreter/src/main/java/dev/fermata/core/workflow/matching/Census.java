@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.MultisetHash;
-import dev.fermata.core.tuple.SerialOrder;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class Census {
   private @Nullable Find next;
   private @Nullable Found unopened;
   private @Nullable MultisetHash all;
-  private @Nullable Position lastPut;
+  private List<Dates> dates = List.of(Dates.UNKNOWN);
 
   Census(Pattern pattern, ByteString reader, boolean atSnapshot) {
     this.pattern = pattern;
@@ -51,9 +50,9 @@ final class Census {
     return all;
   }
 
-  /** A position by which those copies were put. Null if they did not fit on one page. */
-  @Nullable Position lastPut() {
-    return lastPut;
+  /** When those copies were put. That is unknown if they did not fit on one page. */
+  List<Dates> dates() {
+    return dates;
   }
 
   void found(Found page) {
@@ -84,10 +83,7 @@ final class Census {
     if (page.getNext().isEmpty()) {
       if (isFirst) {
         all = MultisetHash.of(page.getRowsList());
-        lastPut =
-            page.getRowsList().stream()
-                .map(row -> SerialOrder.later(row.getFirstPut(), row.getLastPut()))
-                .reduce(Position.getDefaultInstance(), SerialOrder::later);
+        dates = page.getRowsList().stream().map(Dates::of).toList();
       } else if (!atSnapshot) {
         all = new MultisetHash(page.getTotal(), page.getHash());
       }

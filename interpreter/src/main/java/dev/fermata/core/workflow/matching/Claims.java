@@ -39,10 +39,10 @@ public final class Claims {
     return byPattern.values().stream().limit(most).map(Grounded::getClaim).toList();
   }
 
-  /** Whether an earlier match has found tuples of this very pattern. */
-  public boolean needsSomeOf(Pattern pattern) {
+  /** Whether earlier matches have found so many copies of this very pattern. */
+  public boolean needs(Pattern pattern, long copies) {
     var known = byPattern.get(pattern);
-    return known != null && known.getClaim().getMin() > 0;
+    return known != null && known.getClaim().getMin() >= copies;
   }
 
   public boolean hasUnchecked() {

@@ -89,10 +89,12 @@ public final class PageCache {
     }
   }
 
-  /**
-   * @param lastPut a position by which those copies were put, or null if that is not known
-   */
-  private record Total(long copies, @Nullable Position lastPut) {}
+  private record Total(long copies, List<Dates> dates) {
+    static Total of(Found found) {
+      var dates = new Dates(found.getFirstPut(), found.getLastPut());
+      return new Total(found.getTotal(), List.of(found.hasLastPut() ? dates : Dates.UNKNOWN));
+    }
+  }
 
   private record Search(Pattern pattern, ByteString reader) {}
 
@@ -123,6 +125,7 @@ public final class PageCache {
   private long bytes;
   private boolean allowsGuesses = true;
   private boolean needsDates;
+  private Position seenUntil = Position.getDefaultInstance();
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
   /** Whether some of those bytes were fetched for matches that have ended. */
@@ -179,6 +182,9 @@ public final class PageCache {
       if (found.hasSnapshot()) {
         pagesAt = found.getSnapshot();
       }
+      seenUntil =
+          SerialOrder.later(
+              seenUntil, found.hasApplied() ? found.getApplied() : SerialOrder.UNKNOWN);
       var request = requests.pollFirstEntry().getValue();
       noteReserved(request.find().getPattern().getChannel(), found);
       request.then().accept(found);
@@ -236,7 +242,7 @@ public final class PageCache {
     allowsGuesses = allowed;
   }
 
-  /** A worker may offer a take what another workflow has staged, which has no position yet. */
+  /** A worker may guess a page, or offer what another workflow has staged. Neither has dates. */
   public void askForDates(boolean isNeeded) {
     needsDates = isNeeded;
   }
@@ -293,7 +299,7 @@ public final class PageCache {
     }
     var all = census.all();
     if (all != null) {
-      totals.put(pattern, new Total(all.copies(), census.lastPut()));
+      totals.put(pattern, new Total(all.copies(), census.dates()));
     }
     return census;
   }
@@ -309,6 +315,42 @@ public final class PageCache {
     if (needed <= 0) {
       return Position.getDefaultInstance();
     }
+    var row = rowOf(want, pick);
+    if (row == null) {
+      return null;
+    }
+    boolean isFirst = needed < row.getCount() && (needed == 1 || !atTheLatest);
+    return isFirst ? row.getFirstPut() : Dates.of(row).last();
+  }
+
+  /** When the committed tuples were put that these wants have picked or counted. */
+  public List<Dates> datesOf(List<Want> wants, Finding finding, IntPredicate counts) {
+    if (finding.getPicksCount() == 0 && finding.getCount() > 0) {
+      return datesOfTotal(wants.getFirst().pattern());
+    }
+    var dates = new ArrayList<Dates>(finding.getPicksCount());
+    for (var pick : finding.getPicksList()) {
+      var want = wants.get(pick.getWant());
+      if (want.shared() && counts.test(pick.getWant())) {
+        var last = cameAt(want, pick, true);
+        if (last == null) { // A take that prefers its earlier tuple only counts that.
+          dates.addAll(datesOfTotal(Patterns.exactly(want.channel(), pick.getTuple())));
+        } else {
+          var row = pick.getCopies() - staged(want, pick.getTuple()) > 1 ? rowOf(want, pick) : null;
+          dates.add(new Dates(row == null ? last : row.getFirstPut(), last));
+        }
+      }
+    }
+    return dates;
+  }
+
+  private List<Dates> datesOfTotal(Pattern pattern) {
+    var total = totals.get(pattern);
+    return total == null ? List.of(Dates.UNKNOWN) : total.dates();
+  }
+
+  /** Null unless a shard has shown the tuple with its dates. */
+  private @Nullable Row rowOf(Want want, SeenCopies pick) {
     var cursor = cursors.get(want.pattern());
     for (int i = cursor == null ? 0 : cursor.firstLeft;
         cursor != null && i < cursor.rows.size();
@@ -316,35 +358,15 @@ public final class PageCache {
       var row = cursor.rows.get(i);
       boolean isAGuess = cursor.applied == null && !row.hasFirstPut();
       if (!isAGuess && row.getTuple().equals(pick.getTuple())) {
-        return needed < row.getCount() && (needed == 1 || !atTheLatest)
-            ? row.getFirstPut()
-            : SerialOrder.later(row.getFirstPut(), row.getLastPut());
+        return row;
       }
     }
     return null;
   }
 
-  /**
-   * A position by which the committed tuples that these wants have picked or counted were put, or
-   * null if that is not known.
-   */
-  public @Nullable Position cameBy(List<Want> wants, Finding finding, IntPredicate counts) {
-    if (finding.getPicksCount() == 0 && finding.getCount() > 0) {
-      var total = totals.get(wants.getFirst().pattern());
-      return total == null ? null : total.lastPut();
-    }
-    var latest = Position.getDefaultInstance();
-    for (var pick : finding.getPicksList()) {
-      var want = wants.get(pick.getWant());
-      if (want.shared() && counts.test(pick.getWant())) {
-        var cameAt = cameAt(want, pick, true);
-        if (cameAt == null) {
-          return null;
-        }
-        latest = SerialOrder.later(latest, cameAt);
-      }
-    }
-    return latest;
+  /** No page so far has shown a change, be it a put or a take, that came after this position. */
+  public Position seenUntil() {
+    return seenUntil;
   }
 
   /**
@@ -378,10 +400,7 @@ public final class PageCache {
     if (committed == null) {
       throw ask(
           findOf(pattern).setCountOnly(true).build(),
-          found ->
-              totals.put(
-                  pattern,
-                  new Total(found.getTotal(), found.hasLastPut() ? found.getLastPut() : null)));
+          found -> totals.put(pattern, Total.of(found)));
     }
     // A negative sum means that an earlier claim is stale, which its check will detect.
     return Math.max(0, Math.addExact(committed.copies(), staging.net.of(pattern)));
@@ -523,7 +542,6 @@ public final class PageCache {
                 ? 0
                 : copies)
         .setTaker(steer ? workflow : "")
-        .setNeedsDates(steer && needsDates)
         .build();
   }
 
@@ -531,7 +549,8 @@ public final class PageCache {
     return Find.newBuilder()
         .setPattern(pattern)
         .setWorkflow(workflow)
-        .setLinearizable(readsLinearizably);
+        .setLinearizable(readsLinearizably)
+        .setNeedsDates(needsDates);
   }
 
   private PageWanted ask(Find find, Consumer<Found> then) {

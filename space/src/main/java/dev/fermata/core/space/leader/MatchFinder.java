@@ -140,6 +140,7 @@ final class MatchFinder {
     if (Patterns.isExact(pattern) && found.getTotal() > 0) {
       Predicate<StoredTuple> date =
           it -> {
+            found.setFirstPut(it.getFirstPut());
             found.setLastPut(SerialOrder.later(it.getFirstPut(), it.getLastPut()));
             return false;
           };

@@ -31,6 +31,10 @@ import java.util.TreeMap;
  * cancels.
  */
 public final class DialogueLoad {
+  /** From this far from 0 on, a seed has a crowd of dialogues, so it finds more for its CPU. */
+  private static final long FIRST_CROWDED_SEED = 500_000_000_000L;
+
+  private static final int CROWD = 60;
   private static final int DIALOGUES = 5;
   private static final int POLL_MILLIS = 400;
   private static final ByteString PROGRAM = Program.pack(List.of(Dialogues.class));
@@ -45,13 +49,14 @@ public final class DialogueLoad {
   private final Set<String> accepted = new HashSet<>();
   private boolean isRestored;
 
-  public DialogueLoad(SimulatedCluster fleet, Clients clients, Services services) {
+  public DialogueLoad(SimulatedCluster fleet, Clients clients, Services services, long seed) {
     this.world = fleet.world;
     this.clients = clients;
     random = SeededRandom.of(world);
     services.add(Dialogues.SERVICE, this::serve);
-    if (fleet.shape.theme() != ClusterShape.Theme.PURGING && random.chance(0.4)) {
-      for (int number = 0; number < DIALOGUES; number++) {
+    boolean isCrowded = Math.abs(seed) >= FIRST_CROWDED_SEED;
+    if (fleet.shape.theme() != ClusterShape.Theme.PURGING && random.chance(isCrowded ? 1 : 0.4)) {
+      for (int number = 0; number < (isCrowded ? CROWD : DIALOGUES); number++) {
         var customer = new Customer(world, clients, random, number);
         customers.put(customer.id, customer);
       }
