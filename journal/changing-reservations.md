@@ -34,7 +34,10 @@ A run that holds a released yes is rewound to before it. So a run that goes back
 
 - A ticket that is being replaced is exempt. Otherwise going back to before the fifth renewal would find the fourth ticket released, and so on to the first.
 - A change's request names the ticket that it replaces. Without that, a run whose timers had begun anew would reuse the last yes of an earlier run, with a deadline that had passed.
-- So the new run gets new tickets, and the earlier run's last one would add to the workflow's share: 8 copies for an order of 4. It is released once the new run holds a changed ticket of the same reservation.
+- So the new run gets new tickets, and the earlier run's last one would add to the workflow's share: 8 copies for an order of 4. A cut therefore also releases what earlier runs have made of its reservation.
+
+**Wrong guess: that any change may do so.** It passed 90 seeds that were full of changes, and was committed. Seed 500000000210 then had a party that rose from one seat to two and was rewound. Its new run renewed the one seat,
+which released the two, and a rival reserved the second before the run came to its rise. Nothing was oversold. Only a cut says that the program wants fewer.
 
 A run that is rewound to before a cut needs the first number again. We saw no sound way to grant it ten copies on the promise that it will cut them.
 

@@ -22,7 +22,7 @@ public final class Prepares {
     return PrepareFacts.newBuilder()
         .setGroup(prepare.getService() + " " + prepare.getOperation())
         .setAtCommit(prepare.getPrepares().getAtCommit())
-        .setReplacesIn(prepare.getPrepares().getReplacesIn())
+        .setLot(prepare.getPrepares().getLot())
         .build();
   }
 

@@ -58,11 +58,21 @@ public final class TicketCalls {
     return prepare(channel, rows, millis, branch, request);
   }
 
-  /** Returns the question that ends a ticket, for a branch that must know when it has ended. */
-  public static Intent.Builder free(ChannelId channel, ByteString ticket) {
+  /** Returns the question by which the cut of a reservation ends one of its old tickets. */
+  public static Intent.Builder free(ChannelId channel, long lot, ByteString ticket) {
     var request = new TreeMap<String, Json>();
+    request.put("lot", new Json.Text(Long.toHexString(lot)));
     request.put("ticket", hex(ticket));
     return call(FREE, channel, List.of(), request);
+  }
+
+  /** The reservation whose cut makes this call, or 0 if none does. */
+  public static long lotCutBy(Intent call) {
+    return isOne(call)
+            && Json.parse(call.getRequest()) instanceof Json.Fields(var fields)
+            && fields.get("lot") instanceof Json.Text(var lot)
+        ? Long.parseUnsignedLong(lot, 16)
+        : 0;
   }
 
   private static Intent.Builder prepare(

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.PrepareFacts;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.service.Prepares;
+import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The prepares among a workflow's {@link KnownCalls}, and which of them are released before its
@@ -69,13 +71,11 @@ final class KnownPrepares {
     branches.forEach(branch -> confirms.addAll(branch.commitActions.getConfirmsList()));
     var held = new HashSet<ByteString>();
     confirms.forEach(confirm -> held.add(confirm.getCall()));
-    var replaced = replacedIn(confirms);
     unwanted.clear();
     standing.forEach(
         (key, facts) -> {
           boolean wasGiven = calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key);
-          boolean isOutdated = replaced.contains(facts.getReplacesIn()) && isCutOff(calls, key);
-          if (!held.contains(key) && (wasGiven || facts.getAtCommit() || isOutdated)) {
+          if (!held.contains(key) && (wasGiven || facts.getAtCommit())) {
             unwanted.add(key);
           }
         });
@@ -90,13 +90,19 @@ final class KnownPrepares {
     progress.addAllCancels(unwanted);
     unwanted.clear();
     var groups = new HashSet<String>();
+    var lots = new HashSet<Long>();
     for (int i = 0; i < progress.getIntentsCount(); i++) {
+      // A cut has its new ticket by now, and also frees what earlier runs have made of its lot.
+      long lot = TicketCalls.lotCutBy(progress.getIntents(i));
+      if (lot != 0 && lots.add(lot)) {
+        progress.addAllCancels(cutOff(calls, it -> it.getLot() == lot));
+      }
       if (progress.getIntents(i).hasPrepares()) {
         var facts = Prepares.factsOf(progress.getIntents(i));
         add(progress.getIntents(i).getCall(), facts);
         // A rewind frees no ticket, since the new run may yet come to its reservation.
         if (!progress.getIntents(i).getPrepares().getInternal() && groups.add(facts.getGroup())) {
-          progress.addAllCancels(cutOff(calls, facts.getGroup()));
+          progress.addAllCancels(cutOff(calls, it -> it.getGroup().equals(facts.getGroup())));
         }
       }
     }
@@ -108,32 +114,13 @@ final class KnownPrepares {
     }
   }
 
-  /**
-   * The reservations that this run has cut or renewed. What an earlier run has made of them would
-   * only keep copies that nobody wants.
-   */
-  private Set<Long> replacedIn(List<Confirm> confirms) {
-    var lots = new HashSet<Long>(0);
-    for (var confirm : confirms) {
-      var facts = standing.get(confirm.getCall());
-      if (facts != null && facts.getReplacesIn() != 0) {
-        lots.add(facts.getReplacesIn());
-      }
-    }
-    return lots;
-  }
-
   /** Those of earlier runs that this one has not made. */
-  private List<ByteString> cutOff(KnownCalls calls, String group) {
+  private List<ByteString> cutOff(KnownCalls calls, Predicate<PrepareFacts> which) {
     return standing.entrySet().stream()
-        .filter(it -> it.getValue().getGroup().equals(group))
+        .filter(it -> which.test(it.getValue()))
         .map(Map.Entry::getKey)
-        .filter(key -> isCutOff(calls, key))
+        .filter(key -> !calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key))
         .toList();
-  }
-
-  private static boolean isCutOff(KnownCalls calls, ByteString key) {
-    return !calls.isUsed(key) && !calls.isAwaited(key) && mayBind(calls, key);
   }
 
   /** The home has released any other by itself, and its answer stands. */

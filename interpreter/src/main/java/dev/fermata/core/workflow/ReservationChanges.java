@@ -87,7 +87,8 @@ final class ReservationChanges {
       return atOnce(change, lot);
     } else if (rows.isEmpty()) {
       var old = drop(change, _ -> true);
-      return suspend(change.freeing(old), TicketCalls.free(change.channel(), old.getFirst()));
+      return suspend(
+          change.freeing(old), TicketCalls.free(change.channel(), lot.id(), old.getFirst()));
     }
     return replace(
         change, TicketCalls.prepare(change.channel(), rows, lot.millis(), branch.path, last));
@@ -192,7 +193,7 @@ final class ReservationChanges {
   }
 
   private <T extends Record> Reserved<T> replace(Change change, Intent.Builder prepare) {
-    prepare.getPreparesBuilder().setReplacesIn(change.lot);
+    prepare.getPreparesBuilder().setLot(change.lot);
     var wait = waitFor(change, prepare);
     mark(change, true);
     return interpreter.suspend(wait);
@@ -210,7 +211,9 @@ final class ReservationChanges {
     if (tickets.isEmpty()) {
       finish(change, lot, GRANTED);
     } else {
-      askNext(change.freeing(tickets), TicketCalls.free(change.channel(), tickets.getFirst()));
+      askNext(
+          change.freeing(tickets),
+          TicketCalls.free(change.channel(), lot.id(), tickets.getFirst()));
     }
   }
 

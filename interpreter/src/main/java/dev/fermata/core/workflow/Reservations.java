@@ -265,6 +265,9 @@ public final class Reservations {
     dropTicket(open);
     var last = lot == null ? ByteString.EMPTY : ReservationChanges.lastTicketOf(branch, lot);
     var prepare = TicketCalls.prepare(open.channel(), copies, open.millis, branch.path, last);
+    if (lot != null && lot.isGranted()) {
+      prepare.getPreparesBuilder().setLot(lot.id());
+    }
     ask(open.holding(null).asking(read), prepare);
     return true;
   }

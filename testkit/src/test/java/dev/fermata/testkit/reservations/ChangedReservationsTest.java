@@ -195,6 +195,21 @@ class ChangedReservationsTest {
   }
 
   @Test
+  void aRewoundRunThatRenewsKeepsWhatAnEarlierRunHasRaisedItTo() {
+    List.of(PRICE, RESERVE, RENEW, RESIZE, RENEW).forEach(it -> step(it, it == RESERVE ? 2 : 9));
+    cluster.take(PRICES, new Price(1), 1);
+    cluster.put(PRICES, new Price(2));
+
+    prompt.answer(new Step(END, 0, 0));
+    for (prompt = shopper.next(); prompt.request().step() < steps.size(); prompt = shopper.next()) {
+      cluster.skip(ofSeconds(5));
+      assertThat(free()).isEqualTo(1);
+      prompt.answer(steps.get(prompt.request().step()));
+    }
+    commits(1);
+  }
+
+  @Test
   void aMigrationKeepsAChangedReservationAndAnAbortFreesIt() {
     step(RESERVE, 9);
     step(RESIZE, 4);

@@ -92,7 +92,8 @@ public final class Seats {
   private static List<Seat> together(Flow flow, Party party) {
     var seats = each(party.reserveMillis() == 0 ? take(flow, party) : settleOn(flow, party));
     if (party.looksLate()) {
-      var _ = flow.read(COUNTERS.at(party.hall()));
+      // Otherwise a retry's newer value would be a reply to what the first run has asked.
+      var _ = flow.read(COUNTERS.asStock().at(party.hall()));
     }
     boast(flow, party, seats);
     var _ = Oracle.askAt(flow, Oracle.CONSULT, seats.toString(), "");
