@@ -7,6 +7,7 @@ import time
 from collections import namedtuple
 
 LOSE = "lose"
+FREEZE = "freeze"
 
 Request = namedtuple("Request", "method path body at")
 
@@ -21,6 +22,11 @@ class Proxies:
     def reset(self):
         self.requests = []
         self.faults = []
+        self.frozen = set()
+
+    def freeze_next(self, method, part_of_path):
+        """The proxy that gets the next such request stops answering anything, until the next reset."""
+        self.plan(method, part_of_path, FREEZE)
 
     def plan(self, method, part_of_path, *faults):
         """The next such requests each meet one of these: a status, None for no fault, or LOSE for a lost response."""
@@ -52,6 +58,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def relay(self):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         fault = self.server.proxies.fault_for(Request(self.command, self.path, body, time.monotonic()))
+        if fault == FREEZE:
+            self.server.proxies.frozen.add(self.server)
+        while self.server in self.server.proxies.frozen:
+            fault = LOSE
+            time.sleep(0.05)
         status, answer = (fault, b'{"detail": "planned"}') if isinstance(fault, int) else self.forward(body)
         if fault == LOSE:
             self.close_connection = True

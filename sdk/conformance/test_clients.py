@@ -104,6 +104,13 @@ def test_a_lost_response_is_repeated_with_the_same_bytes(client, id, proxies):
     assert [row["count"] for row in client.do("read", name=put["channel"])] == [1]
 
 
+def test_a_frozen_node_is_left_before_the_request_times_out(client, id, proxies):
+    proxies.freeze_next("PUT", WORKFLOWS)
+    client.do("start", id=id, name="echo", value=VALUE)
+    first, second, *_ = proxies.seen("PUT", WORKFLOWS)
+    assert second.at - first.at < 10  # A try may take 15 s.
+
+
 def test_overload_is_waited_out(client, id, proxies):
     proxies.plan("PUT", WORKFLOWS, 429)
     client.do("start", id=id, name="echo", value=VALUE)

@@ -1,7 +1,7 @@
 import type { components, operations } from "./api.generated.js";
 import { RefusedError, WorkflowAbortedError } from "./errors.js";
 import { type Ask, type ClientOptions, Nodes } from "./nodes.js";
-import type { Service } from "./service.js";
+import type { Served } from "./service.js";
 import { Worker, type WorkerOptions } from "./worker.js";
 
 type Body<Id extends "transact" | "read"> = operations[Id]["requestBody"]["content"]["application/json"];
@@ -225,7 +225,7 @@ export class Client {
   }
 
   /** Begins to claim the calls of a service that is deployed as `NAME=pull`. */
-  work(service: Service, options: WorkerOptions = {}): Worker {
+  work(service: Served, options: WorkerOptions = {}): Worker {
     return new Worker(this.#nodes, service, options);
   }
 

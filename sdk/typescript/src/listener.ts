@@ -2,7 +2,7 @@ import { createHash, timingSafeEqual } from "node:crypto";
 import type { IncomingMessage, RequestListener } from "node:http";
 import { AttemptFailedError } from "./errors.js";
 import { fromJson, toJson } from "./json.js";
-import { type Outcome, type Service, failure } from "./service.js";
+import { type Outcome, type Served, failure } from "./service.js";
 
 export interface ListenerOptions {
   /**
@@ -16,7 +16,7 @@ export interface ListenerOptions {
 const MAX_REQUEST_BYTES = 4 << 20;
 
 /** Serves a service's pushed calls at `/OPERATION`. Give it to `http.createServer`, or mount it before any body parser. */
-export function listener(service: Service, { secrets }: ListenerOptions): RequestListener {
+export function listener(service: Served, { secrets }: ListenerOptions): RequestListener {
   if (secrets !== "none" && (secrets.length === 0 || secrets.some((secret) => secret.length < 16))) {
     throw new TypeError('Give secrets of at least 16 characters, or "none".');
   }
@@ -42,7 +42,7 @@ export function listener(service: Service, { secrets }: ListenerOptions): Reques
   };
 }
 
-async function serve(service: Service, request: IncomingMessage, signal: AbortSignal): Promise<Outcome> {
+async function serve(service: Served, request: IncomingMessage, signal: AbortSignal): Promise<Outcome> {
   const optional = (name: string) => request.headers[name]?.toString();
   const header = (name: string) => {
     const value = optional(name);

@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Agent } from "undici";
 import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import { fromJson, toJson } from "./json.js";
+import { Watchdog } from "./watchdog.js";
 
 export interface ClientOptions {
   /** The HTTP addresses of some nodes. */
@@ -56,6 +57,7 @@ export class Nodes {
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
   readonly #patienceMs: number;
   readonly #agent: Agent;
+  readonly #watchdogs: Watchdog[];
   #current = 0;
   isClosed = false;
 
@@ -74,6 +76,9 @@ export class Nodes {
     this.#urls = options.urls.map((url) => url.replace(/\/+$/, ""));
     this.#patienceMs = options.patienceMs ?? 60_000;
     this.#agent = new Agent({ connect: { timeout: 2_000, ca: authority ? readFileSync(authority) : undefined } });
+    this.#watchdogs = this.#urls.map(
+      (_, place) => new Watchdog((signal) => this.#send(place, { method: "GET", path: "/health/live", signal })),
+    );
   }
 
   async ask<T>(ask: Ask): Promise<Answer<T>> {
@@ -87,7 +92,10 @@ export class Nodes {
       const began = performance.now();
       let trouble: string;
       let pauseMs = this.#backoffMs(tries);
-      const tried = await this.#send(place, ask, body, waitMs).catch((error: NodeJS.ErrnoException) => error);
+      const send = (signal?: AbortSignal) => this.#send(place, { ...ask, signal }, body, waitMs);
+      // The last node of each round gets its full time, so a link that is too slow for probes still serves.
+      const sent = tries % this.#urls.length === 0 ? send(ask.signal) : this.#watchdogs[place]!.watch(send, ask.signal);
+      const tried = await sent.catch((error: NodeJS.ErrnoException) => error);
       ask.signal?.throwIfAborted();
       if (tried instanceof Error) {
         if (this.isClosed) throw new UnknownOutcomeError("The client was closed.");
@@ -130,7 +138,7 @@ export class Nodes {
     return Number.isInteger(rounds) ? Math.min(800, 10 * 2 ** rounds) : 0;
   }
 
-  async #send(place: number, ask: Ask, body: string | undefined, waitMs: number | undefined) {
+  async #send(place: number, ask: Ask, body?: string, waitMs?: number) {
     const query = Object.entries({ ...ask.query, wait: waitMs === undefined ? undefined : `${Math.round(waitMs)}ms` })
       .filter((entry): entry is [string, string] => entry[1] !== undefined)
       .map(([name, value]) => `${encodeURIComponent(name)}=${encodeURIComponent(value)}`);

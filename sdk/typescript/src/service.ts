@@ -37,6 +37,9 @@ export interface Outcome {
   busy?: boolean;
 }
 
+/** What a worker or a listener needs of a service. */
+export type Served = Pick<Service, "name" | "attempt">;
+
 /** The operations of one service. `client.work` pulls its calls, and `listener` serves pushed ones. */
 export class Service {
   readonly #handlers = new Map<string, Handler>();

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { operations } from "./api.generated.js";
 import { AttemptFailedError, RefusedError } from "./errors.js";
 import type { Ask, Nodes } from "./nodes.js";
-import { type Outcome, type Service, failure } from "./service.js";
+import { type Outcome, type Served, failure } from "./service.js";
 
 type Claimed = operations["claimCalls"]["responses"][200]["content"]["application/json"]["calls"][number];
 
@@ -24,7 +24,7 @@ const LAST_CLAIM_MS = 15_000;
 /** Claims as many calls as it has room for, sends their heartbeats, and posts their answers. Get one from `client.work`. */
 export class Worker {
   readonly #nodes: Nodes;
-  readonly #service: Service;
+  readonly #service: Served;
   readonly #concurrency: number;
   readonly #leaseMs: number;
   readonly #running = new Set<Promise<void>>();
@@ -34,7 +34,7 @@ export class Worker {
   #lastTrouble = "";
 
   /** @internal */
-  constructor(nodes: Nodes, service: Service, { concurrency = 16, leaseMs = 30_000 }: WorkerOptions) {
+  constructor(nodes: Nodes, service: Served, { concurrency = 16, leaseMs = 30_000 }: WorkerOptions) {
     if (!Number.isInteger(concurrency) || concurrency < 1 || concurrency > 1_000) {
       throw new RangeError("A worker runs from 1 to 1000 calls at once.");
     }

@@ -1,6 +1,6 @@
 import os
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any, cast
+from typing import Any, Self, cast
 
 from ._errors import RefusedError, WorkflowAbortedError
 from ._nodes import LONG_POLL_SECONDS, Nodes, segment
@@ -37,7 +37,7 @@ class Client:
             patience,
         )
 
-    async def __aenter__(self) -> "Client":
+    async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:

@@ -11,6 +11,7 @@ import httpx
 
 from ._errors import RefusedError, UnknownOutcomeError
 from ._json import from_json, to_json
+from ._watchdog import Watchdog
 
 TRY_SECONDS = 15.0
 LONG_POLL_SECONDS = 20.0
@@ -50,12 +51,15 @@ class Nodes:
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
             trust_env=False,
         )
+        self._watchdogs = [Watchdog(self._http, url) for url in self._urls]
 
     @property
     def is_closed(self) -> bool:
         return self._http.is_closed
 
     async def close(self) -> None:
+        for watchdog in self._watchdogs:
+            await watchdog.close()
         await self._http.aclose()
 
     async def ask(
@@ -89,7 +93,9 @@ class Nodes:
             timeout = httpx.Timeout(try_seconds + left, connect=min(try_seconds, _CONNECT_SECONDS))
             try:
                 url = self._urls[place] + path
-                response = await self._http.request(method, url, params=params, content=content, timeout=timeout)
+                request = self._http.request(method, url, params=params, content=content, timeout=timeout)
+                # The last node of each round gets its full time, so a link that is too slow for probes still serves.
+                response = await (self._watchdogs[place].watch(request) if tries % len(self._urls) else request)
             except (httpx.TransportError, OSError) as error:
                 in_doubt |= not isinstance(error, (httpx.ConnectError, httpx.ConnectTimeout))
                 trouble = str(error) or type(error).__name__

@@ -27,6 +27,7 @@ import dev.fermata.cli.triggers.ConsumeCommand;
 import dev.fermata.cli.triggers.ExpireCommand;
 import dev.fermata.cli.triggers.ScheduleCommand;
 import dev.fermata.cli.triggers.TriggersCommand;
+import dev.fermata.cli.types.TypesCommand;
 import dev.fermata.cli.workflows.AnswerCommand;
 import dev.fermata.cli.workflows.CallsCommand;
 import dev.fermata.cli.workflows.CancelCommand;
@@ -78,6 +79,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       DeployCommand.class,
+      TypesCommand.class,
       StatusCommand.class,
       StartCommand.class,
       SendCommand.class,

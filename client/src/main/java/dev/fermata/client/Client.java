@@ -281,6 +281,11 @@ public final class Client implements AutoCloseable {
     return requests.ask("GET", "/v1/cluster", null, TO_ANSWER, JsonNode.class);
   }
 
+  /** The JSON Schemas of the deployed programs, as {@code GET /v1/schemas} gives them. */
+  public JsonNode schemas() {
+    return requests.ask("GET", "/v1/schemas", null, TO_ANSWER, JsonNode.class);
+  }
+
   /** Rates, latency and the hottest channels, as {@code GET /v1/activity} gives them. */
   public JsonNode activity() {
     return requests.ask("GET", "/v1/activity", null, TO_ANSWER, JsonNode.class);

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.core.port.Log;
 import dev.fermata.replication.microraft.Engine;
 import dev.fermata.replication.schema.Standing;
 import dev.fermata.replication.schema.StopToken;
@@ -11,7 +12,9 @@ final class WaitReason {
       "If the store is gone for good, start all nodes without --token-store, and do what they then ask";
 
   private static final String OPERATOR_DECIDES =
-      "so an operator must decide. Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
+      "so "
+          + Log.Report.OPERATOR_DECIDES
+          + ". Run 'fermata unsafe-trust-disk' for each node that is on the very disk that it last ran on, and not on a copy or an empty one";
 
   private WaitReason() {}
 

@@ -40,7 +40,10 @@ public interface Log<C, R> {
       long appliedIndex,
       String waitingFor,
       String damage,
-      Map<String, Long> incarnations) {}
+      Map<String, Long> incarnations) {
+    /** Part of {@code waitingFor} if the group cannot go on until an operator trusts disks. */
+    public static final String OPERATOR_DECIDES = "an operator must decide";
+  }
 
   /**
    * The last entry of a proven voter's log, which need not be committed or durable yet.

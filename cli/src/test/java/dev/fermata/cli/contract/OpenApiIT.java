@@ -61,6 +61,7 @@ class OpenApiIT {
     ask(200, "GET /v1/grants", "");
     ask(200, "DELETE /v1/admin/grants", "?channel=stock&to=buying&right=read");
     ask(200, "GET /v1/activity", "");
+    ask(200, "GET /v1/schemas", "");
     ask(200, "GET /v1/admin/reservations", "?channel=stock&key=i1");
     ask(200, "GET /v1/calls", "?state=failed&partial=true");
     ask(404, "POST /v1/admin/calls/{id}", "described");

@@ -87,6 +87,7 @@ class SecurityIT {
     "GET,    /v1/workflows/x,       READ",
     "GET,    /v1/inspections/x,     READ",
     "GET,    /v1/activity,          READ",
+    "GET,    /v1/schemas,           READ",
     "GET,    /v1/placement,         READ",
     "PUT,    /v1/workflows/x,       SUBMIT",
     "DELETE, /v1/workflows/x,       SUBMIT",

@@ -3,6 +3,7 @@ package dev.fermata.cli.durability;
 import static dev.fermata.cli.contract.Cli.fermata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,10 +15,8 @@ import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Filter;
 import dev.fermata.client.Query;
-import dev.fermata.client.RefusedException;
 import dev.fermata.client.Status;
 import dev.fermata.client.Transaction;
-import dev.fermata.client.UnknownOutcomeException;
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.workflow.Conflicts;
@@ -37,7 +36,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -135,14 +133,14 @@ class OldReleasesIT {
   }
 
   private void openInPlace(String release) throws IOException {
-    var starting = CompletableFuture.supplyAsync(() -> LocalCluster.up(Plan.of(dir)));
-    Await.require(
-        "leaders",
-        () -> {
-          vouchWhereAsked();
-          return starting.isDone();
-        });
-    cluster = starting.join();
+    cluster = LocalCluster.open(dir);
+    // Unpacked folders have no marks, like those of rebooted machines, and their store is new.
+    assertThatThrownBy(() -> LocalCluster.up(Plan.of(dir)))
+        .hasMessageContaining("Run 'fermata unsafe-trust-disk'");
+    for (var node : cluster.members()) {
+      fermata("unsafe-trust-disk", node.id(), "--yes", "--cluster", node.http()).succeeds();
+    }
+    cluster = LocalCluster.up(Plan.of(dir));
     client = Client.of(cluster.urls());
     for (var node : cluster.members()) {
       var view = NodeRecord.parseFrom(Storage.peek(Path.of(node.data()), "node")).getView();
@@ -154,22 +152,6 @@ class OldReleasesIT {
 
     expectEverything(release);
     assertThat(result("dozing")).isEqualTo("awake");
-  }
-
-  /**
-   * Unpacked folders have no marks, like those of rebooted machines, and their token store is new.
-   * So they need the operator's word, as the manual says.
-   */
-  private void vouchWhereAsked() {
-    for (var node : LocalCluster.open(dir).members()) {
-      try (var operator = Client.of(List.of(node.http()))) {
-        if (operator.cluster().toString().contains("an operator must decide")) {
-          operator.admin().vouch(node.id());
-        }
-      } catch (RefusedException | UnknownOutcomeException _) {
-        // The node is still starting.
-      }
-    }
   }
 
   private void expectEverything(String release) throws IOException {

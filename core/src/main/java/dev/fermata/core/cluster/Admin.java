@@ -3,6 +3,7 @@ package dev.fermata.core.cluster;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.ProgramLoader;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Callback;
@@ -32,10 +33,13 @@ import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Grants.Grant;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;
+import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +173,36 @@ public final class Admin {
     } else {
       new Deployment(jobs, programLoader, namespace, jar, services, replaced, stamp, then).start();
     }
+  }
+
+  /** Loads the program of each workflow type that a namespace has deployed, by its local name. */
+  public void programs(Namespace namespace, Consumer<Outcome<SortedMap<String, Program>>> then) {
+    if (!hasJoined()) {
+      then.accept(new Outcome.Unknown<>(NOT_JOINED));
+      return;
+    }
+    var hashes = new TreeMap<>(LocalDeploys.in(jobs.router.view(), namespace).getTypesMap());
+    var loaded = new TreeMap<String, Program>();
+    var job =
+        jobs.begin(
+            jobs.router.timings().request().listTimeoutMillis,
+            () -> new Outcome.Unknown<>("This node has not yet loaded the deployed programs."),
+            then);
+    Runnable endIfComplete =
+        () -> {
+          if (loaded.size() == hashes.size()) {
+            job.end(new Outcome.Done<>(loaded));
+          }
+        };
+    endIfComplete.run();
+    hashes.forEach(
+        (type, hash) ->
+            programLoader.load(
+                hash,
+                program -> {
+                  loaded.put(type, program);
+                  endIfComplete.run();
+                }));
   }
 
   /** Takes one step of a backup or of a restore. */

@@ -1,23 +1,40 @@
 package dev.fermata.node.gateway;
 
+import static dev.fermata.node.gateway.InspectRoutes.answering;
 import static dev.fermata.node.gateway.Scope.NAMESPACE;
 import static dev.fermata.node.security.Role.DEPLOY;
+import static dev.fermata.node.security.Role.READ;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.program.ProgramSchemas;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.security.Role;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** The route by which programs are deployed. */
+/** The routes by which programs are deployed and described. */
 final class ProgramRoutes {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final InspectionExecutor inspectionExecutor;
+
+  ProgramRoutes(InspectionExecutor inspectionExecutor) {
+    this.inspectionExecutor = inspectionExecutor;
+  }
+
   List<Route> routes(Stamping stamping) {
     return List.of(
         new Route(
@@ -26,7 +43,30 @@ final class ProgramRoutes {
             POST,
             "/v1/admin/programs",
             Admin.MAX_JAR_BYTES,
-            stamping.of(this::deploy)));
+            stamping.of(this::deploy)),
+        new Route(NAMESPACE, READ, GET, "/v1/schemas", this::describe));
+  }
+
+  private void describe(Exchange exchange) {
+    var tenant = exchange.tenant();
+    var workflow = exchange.parameter("workflow");
+    if (workflow == null) {
+      tenant.programs(answering(inspectionExecutor, exchange, ProgramRoutes::schemas));
+    } else {
+      tenant.inspect(
+          workflow, answering(inspectionExecutor, exchange, it -> schemas(byType(it.program()))));
+    }
+  }
+
+  /** A transaction, or a workflow whose journal is purged, has a program without such methods. */
+  private static SortedMap<String, Program> byType(Program program) {
+    var programs = new TreeMap<String, Program>();
+    program.workflowMethods().forEach(method -> programs.put(method.getName(), program));
+    return programs;
+  }
+
+  private static ByteString schemas(SortedMap<String, Program> programs) {
+    return ByteString.copyFromUtf8(JSON.valueToTree(ProgramSchemas.of(programs)).toString());
   }
 
   /**

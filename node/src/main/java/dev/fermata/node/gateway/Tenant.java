@@ -44,6 +44,7 @@ import dev.fermata.core.workflow.Program;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -226,6 +227,10 @@ final class Tenant {
       Stamp stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
     backend.admin.deploy(namespace, jar, services, replaced, stamp, then);
+  }
+
+  void programs(Consumer<Outcome<SortedMap<String, Program>>> then) {
+    backend.admin.programs(namespace, then);
   }
 
   Triggers triggers() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.port.Log;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.PrivateFolders;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TRUST_PATIENCE = Duration.ofSeconds(5);
 
   /** A node ends within 30 s of its last once call. One that is killed sooner loses that call. */
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(10);
@@ -82,7 +84,7 @@ public final class LocalCluster implements AutoCloseable {
       if (bootstrapping) {
         cluster.bootstrap(bootstrapper);
       }
-      cluster.awaitLeaders();
+      cluster.awaitLeadersOrARequestForTrust();
       return cluster;
     } catch (RuntimeException failure) {
       if (bootstrapping) {
@@ -188,6 +190,26 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns once every node that is running sees a leader for every shard. */
   public void awaitLeaders() {
     awaitAll(probe::whyNoLeader);
+  }
+
+  /** A replica may ask for an operator for a moment, while its peers redeem their tokens. */
+  private void awaitLeadersOrARequestForTrust() {
+    awaitAll(
+        member -> {
+          var why = probe.whyNoLeader(member);
+          if (asksForTrust(why).isEmpty()) {
+            return why;
+          }
+          var request = await(TRUST_PATIENCE, () -> asksForTrust(probe.whyNoLeader(member)));
+          if (request.isPresent()) {
+            throw new IllegalStateException("The nodes are running, but " + request.get());
+          }
+          return why;
+        });
+  }
+
+  private static Optional<String> asksForTrust(Optional<String> whyNoLeader) {
+    return whyNoLeader.filter(why -> why.contains(Log.Report.OPERATOR_DECIDES));
   }
 
   private void awaitAll(Function<Member, Optional<String>> whyNot) {

@@ -744,6 +744,24 @@ paths:
         '200': { $ref: '#/components/responses/Grant' }
         default: { $ref: '#/components/responses/Problem' }
 
+  /v1/schemas:
+    x-scope: namespace
+    get:
+      operationId: schemas
+      summary: The JSON Schemas of the deployed workflows, mailboxes, channels and operations
+      parameters:
+        - name: workflow
+          in: query
+          description: Describes the program that this workflow runs, which may be an earlier one.
+          schema: { type: string }
+      responses:
+        '200':
+          description: Each schema may refer to `#/$defs/NAME` in this document. An empty one allows any value.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Schemas' }
+        default: { $ref: '#/components/responses/Problem' }
+
   /v1/activity:
     x-scope: cluster
     get:
@@ -1749,6 +1767,51 @@ components:
         p50: { type: integer }
         p99: { type: integer }
         max: { type: integer }
+
+    JsonSchema: { type: object, additionalProperties: true }
+
+    Schemas:
+      type: object
+      required: [workflows, channels, services, $defs]
+      properties:
+        $schema: { type: string }
+        workflows:
+          type: object
+          description: By type.
+          additionalProperties:
+            type: object
+            required: [program, input, result, mailboxes]
+            properties:
+              program: { type: string, description: The start of the hash of the program that new workflows run. }
+              input: { $ref: '#/components/schemas/JsonSchema' }
+              result: { $ref: '#/components/schemas/JsonSchema' }
+              mailboxes:
+                type: object
+                description: All that its program declares, by name.
+                additionalProperties:
+                  type: object
+                  required: [message, reply]
+                  properties:
+                    message: { $ref: '#/components/schemas/JsonSchema' }
+                    reply: { $ref: '#/components/schemas/JsonSchema' }
+        channels:
+          type: object
+          description: The tuples of each channel, by its name.
+          additionalProperties: { $ref: '#/components/schemas/JsonSchema' }
+        services:
+          type: object
+          description: The JSON bodies of each operation, by service and operation.
+          additionalProperties:
+            type: object
+            additionalProperties:
+              type: object
+              required: [request, answer]
+              properties:
+                request: { $ref: '#/components/schemas/JsonSchema' }
+                answer: { $ref: '#/components/schemas/JsonSchema' }
+        $defs:
+          type: object
+          additionalProperties: { $ref: '#/components/schemas/JsonSchema' }
 
     Activity:
       type: object

@@ -90,6 +90,10 @@ public final class HttpRequests {
     return name.indexOf('{') < 0 ? name : PLACEHOLDER.matcher(name).replaceAll("x");
   }
 
+  static List<String> placeholdersIn(String name) {
+    return PLACEHOLDER.matcher(name).results().map(found -> found.group(1)).toList();
+  }
+
   /** The reverse of {@link #encode}, for stubs. */
   public static <Q> Q decode(String name, Request request, Class<Q> type) {
     var shape = HttpShape.of(type);
