@@ -60,17 +60,6 @@ class ProgramSchemasTest {
     }
   }
 
-  static final class Depot {
-    record Order(String item) {}
-
-    static final Channels<Order> ORDERS = Channels.named("orders", Order.class);
-
-    @Workflow
-    static Unit restock(Flow flow, Order order) {
-      return new Unit();
-    }
-  }
-
   @Test
   void aRecordHasItsFieldsInOrderAndRequiresThoseThatAnInputNeeds() throws Program.Refused {
     describe(Shop.class);
@@ -120,8 +109,7 @@ class ProgramSchemasTest {
   private void describe(Class<?>... owners) throws Program.Refused {
     var programs = new TreeMap<String, Program>();
     for (var owner : owners) {
-      var other = owner == Shop.class ? Depot.class : Shop.class;
-      var program = Program.load(Program.pack(List.of(owner), other));
+      var program = Program.load(Program.pack(List.of(owner)));
       program.types().forEach(type -> programs.put(type, program));
     }
     document = ProgramSchemas.of(programs);
