@@ -6,7 +6,9 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.TimedIds;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -258,7 +260,8 @@ record StandingConsumer(
    */
   private Run start(Round round, Row row, @Nullable Run earlier, int failures) {
     var random = round.randomId();
-    var id = round.name() + "#" + random;
+    var id =
+        round.name() + "#" + TimedIds.of(round.nowMillis, 0, HexFormat.fromHexDigitsToLong(random));
     var channel =
         source.ownerFor(round.namespace()).stored(Limits.channel(source.channel(), row.getKey()));
     var series =

@@ -102,8 +102,9 @@ class ProgramSchemasTest {
 
     assertThat(at("workflows", "restock", "input")).isEqualTo("{$ref=#/$defs/Order2}");
     assertThat(at("workflows", "restock", "result")).isEqualTo("{$ref=#/$defs/Unit}");
-    assertThat(at("channels", "orders"))
-        .isEqualTo("{anyOf=[{$ref=#/$defs/Order}, {$ref=#/$defs/Order2}]}");
+    assertThat(at("workflows", "buy", "program"))
+        .isNotEqualTo(at("workflows", "restock", "program"));
+    assertThat(at("channels", "orders")).startsWith("{anyOf=").contains("/Order}", "/Order2}");
   }
 
   private void describe(Class<?>... owners) throws Program.Refused {

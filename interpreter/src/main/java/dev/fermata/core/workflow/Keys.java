@@ -3,7 +3,10 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.IntentOrBuilder;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.TimedIds;
 import dev.fermata.core.workflow.format.Scratch;
+import java.util.HexFormat;
 
 /**
  * Derives call keys, ids and random numbers from a workflow's secret. They depend on the branch's
@@ -37,6 +40,20 @@ public final class Keys {
     var text = Scratch.empty().add(secret).addLong(number);
     int name = text.beginPart();
     return text.add(purpose).endPart(name).add(request).hash().first(KEY_BYTES);
+  }
+
+  /**
+   * The id carries a time that every replay and every attempt at a consumer's tuple finds alike. It
+   * may be long past, since a home never refuses a child whose id the cluster has made.
+   */
+  static String idOfChild(Start parent, ByteString secretOfChild) {
+    var random = derive(secretOfChild, 0, "id", ByteString.EMPTY);
+    if (!parent.getHasTimedChildren()) {
+      return HexFormat.of().formatHex(random.toByteArray());
+    }
+    long time = parent.hasRun() ? parent.getRun().getDueWallMillis() : parent.getWallMillis();
+    var bits = random.asReadOnlyByteBuffer();
+    return TimedIds.of(time, bits.getLong(), bits.getLong());
   }
 
   /** Marks a memo's key, so that whoever loads the call table knows not to evict it. */

@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -371,12 +370,16 @@ record RunningFlow(Interpreter interpreter) implements Flow {
       throw new IllegalArgumentException(problem.get());
     }
     var secret = interpreter.nextKey("start " + type, json);
-    var id = HexFormat.of().formatHex(Keys.derive(secret, 0, "id", ByteString.EMPTY).toByteArray());
+    var id = Keys.idOfChild(interpreter.start(), secret);
     var start = interpreter.start().toBuilder().clearTake().clearRun().clearRestored();
     var namespace = interpreter.namespace();
     start.setWorkflow(namespace.stored(id)).setType(namespace.stored(type)).setInput(json);
     start.clearSpareId().clearTakenId().setOnEnd(interpreter.program().onEnd(type));
-    return start.setSecret(secret).setKeepsTranscript(true).setMarksPosts(true);
+    return start
+        .setSecret(secret)
+        .setKeepsTranscript(true)
+        .setMarksPosts(true)
+        .setHasTimedChildren(true);
   }
 
   @Override

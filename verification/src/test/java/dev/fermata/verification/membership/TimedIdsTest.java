@@ -3,18 +3,30 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.home.task.HomePolicy;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
+import dev.fermata.core.schema.Query;
+import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.shard.Shard;
+import dev.fermata.core.snapshot.Snapshots;
+import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Limits;
+import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.workflow.Program;
+import dev.fermata.lane.Lane;
 import dev.fermata.replication.store.Keys;
 import dev.fermata.replication.store.StateStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +114,80 @@ class TimedIdsTest {
 
     assertThat(stored(OTHER_IDS)).hasSize(20);
     assertOnlyNewIdsCommit(ids);
+  }
+
+  @Test
+  void childrenAndTheRunsOfAConsumerLeaveNoIdForGood() {
+    deployFamily();
+    var consumer = Json.parse(json("{'kind': 'consumer', 'channel': 'jobs', 'type': 'breed'}"));
+    assertThat(fleet.<Outcome<Json>>await(then -> lane().triggers().define("c", consumer, then)))
+        .isInstanceOf(Outcome.Done.class);
+    var jobs = "{'put': [{'channel': 'jobs', 'key': '', 'tuple': {'generations': 3}, 'count': 5}]}";
+    fleet.<Outcome<Status>>await(then -> clients().transact(idAt(now()), json(jobs), then));
+    fleet.scheduler.runFor(120_000);
+    assertThat(stored(TIMED_IDS)).hasSize(1 + 5 * 4);
+
+    jumpClocks(NODES, 11 * MINUTE);
+
+    assertThat(stored(TIMED_IDS)).isEmpty();
+    assertThat(stored(OTHER_IDS)).isEmpty();
+  }
+
+  @Test
+  void aChildStartsOnceEvenIfItsIdIsBehindTheHorizon() {
+    deployFamily();
+    var job = json("{'generations': 0}");
+    fleet.<Outcome<Status>>await(then -> clients().start("parent", "late", job, "", then));
+    commitAndPurge(1);
+    jumpClocks(NODES, 11 * MINUTE);
+    assertThat(stored(TIMED_IDS)).isEmpty();
+
+    var ending = new AtomicReference<Outcome<Status>>();
+    clients().status("parent", MINUTE, ending::set);
+    fleet.scheduler.runFor(3 * MINUTE);
+    var result = ((Outcome.Done<Status>) ending.get()).value().getEnding().getResult();
+    var child = ((Json.Text) Json.parse(result)).value();
+
+    assertThat(fleet.<Outcome<Status>>await(then -> clients().start(child, "note", job, "", then)))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, it -> assertThat(it.why()).isEqualTo(Why.FORGOTTEN));
+    var born = Query.newBuilder().setPattern(Patterns.any(Limits.channel("born", ""))).build();
+    Outcome<Snapshots.Reading> read =
+        fleet.await(then -> clients().read(List.of(born), 10, null, then));
+    assertThat(((Outcome.Done<Snapshots.Reading>) read).value().results().getFirst())
+        .extracting(Row::getCount)
+        .containsExactly(1L);
+  }
+
+  @Test
+  void twoNamesBeforeOneTimeAreTwoIds() {
+    var time = idAt(now());
+    put("a#" + time);
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(stored(TIMED_IDS)).hasSize(1);
+    assertThat(refusalOf("a#" + time)).isEqualTo(Why.FORGOTTEN);
+    assertThat(put("b#" + time)).isInstanceOf(Outcome.Done.class);
+  }
+
+  private void deployFamily() {
+    var jar = Program.pack(List.of(Family.class));
+    Outcome<Admin.Deployed> outcome =
+        fleet.await(then -> lane().admin().deploy(jar, Map.of(), then));
+    assertThat(outcome).isInstanceOf(Outcome.Done.class);
+    fleet.scheduler.runFor(3_000);
+  }
+
+  private Lane lane() {
+    return fleet.node("n1").lane(1);
+  }
+
+  private ClientService clients() {
+    return lane().clientService();
+  }
+
+  private static ByteString json(String text) {
+    return ByteString.copyFromUtf8(text.replace('\'', '"'));
   }
 
   private void assertOnlyNewIdsCommit(List<String> used) {

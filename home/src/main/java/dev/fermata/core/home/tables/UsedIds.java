@@ -112,13 +112,12 @@ public final class UsedIds {
 
   /** A UUID begins with its time, so these keys are in the order in which they expire. */
   private static byte[] keyOf(String id, UUID timed) {
-    byte[] namespace =
-        id.substring(0, id.length() - Namespace.localName(id).length()).getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + 2 * Long.BYTES + namespace.length)
+    byte[] qualifier = TimedIds.qualifierOf(id).getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES + qualifier.length)
         .put(Table.TIMED_IDS.first())
         .putLong(timed.getMostSignificantBits())
         .putLong(timed.getLeastSignificantBits())
-        .put(namespace)
+        .put(qualifier)
         .array();
   }
 
