@@ -26,7 +26,7 @@ public final class Shapes {
   /** The written files have a Client of their own, and "from" is a keyword of Python. */
   public record Client(String from) {}
 
-  public record Order(
+  public record Shipment(
       Client client,
       long cents,
       @Omittable int gifts,
@@ -34,19 +34,19 @@ public final class Shapes {
       Size size,
       Map<String, BigDecimal> prices,
       Payment payment,
-      List<Order> parts) {}
+      List<Shipment> parts) {}
 
   public record Box(int kilos) {}
 
   static final Channels<Box> BOXES = Channels.named("boxes", Box.class);
   static final Channels<Client> CLIENTS = Channels.named("clients", Client.class);
   static final Mailbox<Box, Client> WEIGH = Mailbox.of("weigh", Box.class, Client.class);
-  static final Operation<Order, Box> PACK = Operation.of("packer", "pack", Box.class).keyed();
+  static final Operation<Shipment, Box> PACK = Operation.of("packer", "pack", Box.class).keyed();
 
   private Shapes() {}
 
   @Workflow
-  public static Box ship(Flow flow, Order order) {
+  public static Box ship(Flow flow, Shipment order) {
     var box = flow.call(PACK, order);
     flow.put(BOXES.at(order.client().from()), box);
     return box;

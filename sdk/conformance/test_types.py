@@ -37,10 +37,10 @@ await client.close();
 PYTHON = """
 import asyncio
 from fermata import Call
-from shapes import Box, Client, Order, Service
+from shapes import Box, Client, Shipment, Service
 packer = Service("packer")
 @packer.operation("pack")
-def pack(order: Order, call: Call) -> Box:
+def pack(order: Shipment, call: Call) -> Box:
     return {"kilos": len(order["parts"]) + 7}
 async def weigh(client: Client) -> str:
     return (await client.ask("typed-py", "weigh", "m", {"kilos": 1}))["from"]

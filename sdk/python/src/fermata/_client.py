@@ -132,7 +132,7 @@ class Client:
 
     async def count(self, *, labels: Mapping[str, str] | None = None, **filters: str | int | bool) -> int:
         """How many workflows a list has. It is refused if those are over 100,000."""
-        query = {**filters, **_by_label(labels), "count": True, "limit": 1}
+        query: dict[str, str | int | bool] = {**filters, **_by_label(labels), "count": True, "limit": 1}
         _, page = await self._nodes.ask("GET", "/v1/workflows", query=query)
         return cast(int, page["count"])
 

@@ -41,34 +41,37 @@ class Is(TypedDict, total=False):
     between: Sequence[Any]
 
 
-class Query(TypedDict):
+class QueryTerms(TypedDict, total=False):
+    key: str
+    where: dict[str, Is]
+    order: str
+    namespace: str
+
+
+class Query(QueryTerms):
     """Without a key it means every key of the channel, and without a match every tuple.
 
     `order` names a field, with a minus sign before it for the highest value first.
     """
 
     channel: str
-    key: NotRequired[str]
     match: NotRequired[Object]
-    where: NotRequired[dict[str, Is]]
-    order: NotRequired[str]
+
+
+class Copies(TypedDict):
+    key: str
+    count: NotRequired[int]
     namespace: NotRequired[str]
 
 
-class Take(TypedDict):
+class Take(Copies):
     channel: str
-    key: str
     match: Object
-    count: NotRequired[int]
-    namespace: NotRequired[str]
 
 
-class Put(TypedDict):
+class Put(Copies):
     channel: str
-    key: str
     tuple: Object
-    count: NotRequired[int]
-    namespace: NotRequired[str]
 
 
 class Row(TypedDict):

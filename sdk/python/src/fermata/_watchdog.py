@@ -15,22 +15,23 @@ class Watchdog:
     def __init__(self, http: httpx.AsyncClient, url: str) -> None:
         self._http = http
         self._url = url
-        self._waiting: set[asyncio.Timeout] = set()
+        self._waiting: set[asyncio.Task[httpx.Response]] = set()
         self._prober: asyncio.Task[None] | None = None
         self._heard_at = 0.0
 
     async def watch(self, request: Coroutine[Any, Any, httpx.Response]) -> httpx.Response:
+        task = asyncio.create_task(request)
+        self._waiting.add(task)
+        if self._prober is None or self._prober.done():
+            self._prober = asyncio.create_task(self._keep_probing())
         try:
-            async with asyncio.timeout(None) as limit:
-                self._waiting.add(limit)
-                if self._prober is None or self._prober.done():
-                    self._prober = asyncio.create_task(self._keep_probing())
-                try:
-                    response = await request
-                finally:
-                    self._waiting.discard(limit)
-        except TimeoutError:
-            raise httpx.ReadTimeout("The node does not answer its probe.") from None
+            await asyncio.wait([task])
+        finally:
+            self._waiting.discard(task)
+            task.cancel()
+        if task.cancelled():
+            raise httpx.ReadTimeout("The node does not answer its probe.")
+        response = task.result()
         self._heard_at = time.monotonic()
         return response
 
@@ -44,8 +45,8 @@ class Watchdog:
             since = time.monotonic()
             await asyncio.sleep(_BETWEEN_PROBES_SECONDS)
             if self._waiting and self._heard_at <= since and await self._is_silent() and self._heard_at <= since:
-                while self._waiting:
-                    self._waiting.pop().reschedule(0)
+                for task in self._waiting:
+                    task.cancel()
 
     async def _is_silent(self) -> bool:
         try:

@@ -1,11 +1,11 @@
-"""What the modules that `fermata types` writes are made of. `Name` is a channel's name, as a `Literal`."""
+"""What the modules that `fermata types` writes are made of."""
 
 from collections.abc import Awaitable, Callable
-from typing import Generic, NotRequired, TypedDict, TypeVar
+from typing import Generic, TypedDict, TypeVar
 
 from ._service import Call
+from ._types import Copies as Copies, QueryTerms as QueryTerms  # noqa: F401
 
-Name = TypeVar("Name")
 Value = TypeVar("Value")
 Answer = TypeVar("Answer")
 
@@ -13,29 +13,6 @@ Handler = Callable[[Value, Call], Answer | None | Awaitable[Answer | None]]
 """It may return None once it has called `answer_later`."""
 
 Register = Callable[[Handler[Value, Answer]], Handler[Value, Answer]]
-
-
-class Copies(TypedDict):
-    key: str
-    count: NotRequired[int]
-    namespace: NotRequired[str]
-
-
-class Query(TypedDict, Generic[Name, Value]):
-    channel: Name
-    key: NotRequired[str]
-    namespace: NotRequired[str]
-    match: NotRequired[Value]
-
-
-class Take(Copies, Generic[Name, Value]):
-    channel: Name
-    match: Value
-
-
-class Put(Copies, Generic[Name, Value]):
-    channel: Name
-    tuple: Value
 
 
 class Row(TypedDict, Generic[Value]):

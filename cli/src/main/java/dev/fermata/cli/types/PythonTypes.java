@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +14,8 @@ import java.util.stream.Stream;
  * when they run, and have an overload for each name when they are checked.
  */
 record PythonTypes(Schemas schemas) {
+  private record Channel(int number, String name, JsonNode tuple) {}
+
   static String of(Schemas schemas) {
     return new PythonTypes(schemas).module();
   }
@@ -43,7 +44,7 @@ record PythonTypes(Schemas schemas) {
         .formatted(
             Schemas.NOTICE,
             schemas.section("$defs").stream().map(this::definition).collect(joining()),
-            matches().indent(4),
+            (matches() + partsOfRequests()).indent(4),
             client().indent(4),
             services().indent(4));
   }
@@ -112,42 +113,58 @@ record PythonTypes(Schemas schemas) {
             .indent(4);
   }
 
+  /** For each channel, what a transaction or a read may say of it. */
+  private String partsOfRequests() {
+    var template =
+        """
+        class _Put%1$d(_ft.Copies):
+            channel: %2$s
+            tuple: %3$s
+        class _Take%1$d(_ft.Copies):
+            channel: %2$s
+            match: %4$s
+        class _Query%1$d(_ft.QueryTerms):
+            channel: %2$s
+            match: _t.NotRequired[%4$s]
+        """;
+    return channels().stream()
+        .map(it -> template.formatted(it.number, literal(it.name), type(it.tuple), match(it.tuple)))
+        .collect(joining());
+  }
+
   private String methodsOfChannels() {
     var transact =
         ("(self, id: str, *, take: _t.Sequence[%1$s] = (), put: _t.Sequence[%2$s] = (),"
                 + " read: _t.Sequence[%1$s] = (), absent: _t.Sequence[%1$s] = ()) -> _f.Status")
-            .formatted(
-                union(eachChannel((name, it) -> "_ft.Take[%s, %s]".formatted(name, match(it)))),
-                union(eachChannel((name, it) -> "_ft.Put[%s, %s]".formatted(name, type(it)))));
-    var read =
-        new ArrayList<>(
-            eachChannel(
-                    (name, it) ->
-                        "(self, *queries: %s) -> _ft.Snapshot[%s]"
-                            .formatted(query(name, it), type(it)))
-                .toList());
-    if (read.size() > 1) {
-      read.add(
-          "(self, *queries: %s) -> _ft.Snapshot[_t.Any]"
-              .formatted(union(eachChannel(PythonTypes::query))));
+            .formatted(ofAnyChannel("_Take"), ofAnyChannel("_Put"));
+    var read = new ArrayList<String>();
+    var changes = new ArrayList<String>();
+    for (var channel : channels()) {
+      var tuple = type(channel.tuple);
+      read.add("(self, *queries: _Query%d) -> _ft.Snapshot[%s]".formatted(channel.number, tuple));
+      changes.add(
+          ("(self, channel: %s, *, after: str | None = None, namespace: str | None = None)"
+                  + " -> _t.AsyncIterator[_ft.ChangePage[%s]]")
+              .formatted(literal(channel.name), tuple));
     }
-    var changes =
-        "(self, channel: %s, *, after: str | None = None, namespace: str | None = None)"
-            + " -> _t.AsyncIterator[_ft.ChangePage[%s]]";
+    if (read.size() > 1) {
+      read.add("(self, *queries: %s) -> _ft.Snapshot[_t.Any]".formatted(ofAnyChannel("_Query")));
+    }
     return overloads("async def transact", List.of(transact))
         + overloads("async def read", read)
-        + overloads(
-            "def changes", eachChannel((name, it) -> changes.formatted(name, type(it))).toList());
+        + overloads("def changes", changes);
   }
 
-  /** Passes the literal type of each channel's name, and its schema. */
-  private Stream<String> eachChannel(BiFunction<String, JsonNode, String> text) {
-    return schemas.section("channels").stream()
-        .map(it -> text.apply(literal(it.getKey()), it.getValue()));
+  private List<Channel> channels() {
+    var channels = new ArrayList<Channel>();
+    for (var named : schemas.section("channels")) {
+      channels.add(new Channel(channels.size(), named.getKey(), named.getValue()));
+    }
+    return channels;
   }
 
-  private static String query(String name, JsonNode channel) {
-    return "_ft.Query[%s, %s]".formatted(name, match(channel));
+  private String ofAnyChannel(String stem) {
+    return union(channels().stream().map(channel -> stem + channel.number));
   }
 
   private static String match(JsonNode channel) {

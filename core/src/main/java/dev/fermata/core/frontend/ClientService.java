@@ -408,6 +408,7 @@ public final class ClientService {
         .setEncoding(Encoder.VERSION)
         .setKeepsTranscript(true)
         .setMarksPosts(true)
+        .setHasTimedChildren(true)
         .setParty(party)
         .setSecret(ByteString.copyFrom(secret))
         .setWallMillis(loop.wallMillis());

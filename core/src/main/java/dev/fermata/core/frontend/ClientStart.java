@@ -1,235 +1,210 @@
 package dev.fermata.core.frontend;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.admission.LaneScheduler;
-import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
-import dev.fermata.core.backup.Backups;
-import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
-import dev.fermata.core.port.timing.RequestTimings;
-import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
-import dev.fermata.core.sandbox.Supervisor;
-import dev.fermata.core.schema.Await;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Needs;
 import dev.fermata.core.schema.Party;
-import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.Query;
-import dev.fermata.core.schema.Receipt;
-import dev.fermata.core.schema.ResolveCalls;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.Status;
-import dev.fermata.core.schema.TakeOutline;
-import dev.fermata.core.schema.TriggerRun;
-import dev.fermata.core.service.DeclaredCharsets;
-import dev.fermata.core.snapshot.Snapshots;
-import dev.fermata.core.tuple.ChannelUse;
-import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.TimedIds;
-import dev.fermata.core.view.GrantGate;
-import dev.fermata.core.view.ViewRefresher;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.core.workflow.binding.Encoder;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import dev.fermata.core.schema.Needs;
 
-  /**
-   * A start or a transaction on its way through the {@link Door}. Once it has passed, its body may be
-   * parsed. Call one of its public methods at once then, or none if the body is malformed.
-   */
-  public final class ClientStart implements Door.Visitor {
-    /** A longer run is not worth its time at the door. */
-    private static final int MAX_KEYS_TRIED = 16;
+/**
+ * A start or a transaction on its way through the {@link Door}. Once it has passed, its body may be
+ * parsed. Call one of its public methods at once then, or none if the body is malformed.
+ */
+public final class ClientStart implements Door.Visitor {
+  /** A longer run is not worth its time at the door. */
+  private static final int MAX_KEYS_TRIED = 16;
 
-    private final ClientService service;
-    private final Router router;
-    private final Loop loop;
-    private final String id;
-    private final Door.Way way;
-    private final Door.Window window;
-    private final IntConsumer retryAfter;
-    private final Consumer<Outcome<Status>> then;
-    private final long arrivedAtMillis;
-    private Consumer<ClientStart> next;
-    private boolean keepsPlace;
-    private boolean isLetIn;
+  private final ClientService service;
+  private final Router router;
+  private final Loop loop;
+  private final String id;
+  private final Door.Way way;
+  private final Door.Window window;
+  private final IntConsumer retryAfter;
+  private final Consumer<Outcome<Status>> then;
+  private final long arrivedAtMillis;
+  private Consumer<ClientStart> next;
+  private boolean keepsPlace;
+  private boolean isLetIn;
 
-    /** If it had to wait at the door, the request for the view that was made meanwhile. */
-    private long viewRequest;
+  /** If it had to wait at the door, the request for the view that was made meanwhile. */
+  private long viewRequest;
 
-    /** Null unless its first step has been tried. */
-    private @Nullable Needs needs;
+  /** Null unless its first step has been tried. */
+  private @Nullable Needs needs;
 
-    ClientStart(
-        ClientService service,
-        Arrival arrival,
-        Consumer<Outcome<Status>> then,
-        Consumer<ClientStart> next) {
-      this.service = service;
-      this.router = service.router;
-      this.loop = service.loop;
-      this.arrivedAtMillis = loop.millis();
-      this.id = arrival.id();
-      this.way = service.door.to(Namespace.of(id), router.homeOf(id));
-      this.retryAfter = arrival.retryAfter();
-      this.then = then.andThen(_ -> leavePlace());
-      this.next = next;
-      var type = arrival.type();
-      // Clients can name any type, so those that are not deployed share a window.
-      boolean isKnown = type.equals(Program.TRANSACTION) || router.view().containsTypes(type);
-      var usual = way.of(isKnown ? type : "");
-      var keys = usual.hasScarceShards() ? tryFirstStep(arrival, MAX_KEYS_TRIED) : null;
-      if (keys == null) {
-        this.window = usual;
-      } else {
-        var shards = keys.stream().map(router::shardOf).distinct().toList();
-        this.needs = Needs.newBuilder().addAllShards(shards).build();
-        this.window = usual.forThoseThatNeed(shards);
-      }
+  ClientStart(
+      ClientService service,
+      Arrival arrival,
+      Consumer<Outcome<Status>> then,
+      Consumer<ClientStart> next) {
+    this.service = service;
+    this.router = service.router;
+    this.loop = service.loop;
+    this.arrivedAtMillis = loop.millis();
+    this.id = arrival.id();
+    this.way = service.door.to(Namespace.of(id), router.homeOf(id));
+    this.retryAfter = arrival.retryAfter();
+    this.then = then.andThen(_ -> leavePlace());
+    this.next = next;
+    var type = arrival.type();
+    // Clients can name any type, so those that are not deployed share a window.
+    boolean isKnown = type.equals(Program.TRANSACTION) || router.view().containsTypes(type);
+    var usual = way.of(isKnown ? type : "");
+    var keys = usual.hasScarceShards() ? tryFirstStep(arrival, MAX_KEYS_TRIED) : null;
+    if (keys == null) {
+      this.window = usual;
+    } else {
+      var shards = keys.stream().map(router::shardOf).distinct().toList();
+      this.needs = Needs.newBuilder().addAllShards(shards).build();
+      this.window = usual.forThoseThatNeed(shards);
     }
+  }
 
-    void arrive(Arrival arrival) {
-      window.enter(flowOf(arrival), arrival.bytes(), this);
-      if (!isLetIn && !arrival.type().equals(Program.TRANSACTION)) {
-        // Otherwise it would spend up to two more round trips in its place in the window.
-        viewRequest = service.withAllDeploys.begin();
-      }
+  void arrive(Arrival arrival) {
+    window.enter(flowOf(arrival), arrival.bytes(), this);
+    if (!isLetIn && !arrival.type().equals(Program.TRANSACTION)) {
+      // Otherwise it would spend up to two more round trips in its place in the window.
+      viewRequest = service.withAllDeploys.begin();
     }
+  }
 
-    /** One that names none, and joins a queue that stands, is in the flow of its first key. */
-    private String flowOf(Arrival arrival) {
-      var keys = arrival.flow().isEmpty() && window.isBackedUp() ? tryFirstStep(arrival, 1) : null;
-      return keys == null || keys.isEmpty() ? arrival.flow() : keys.getFirst();
+  /** One that names none, and joins a queue that stands, is in the flow of its first key. */
+  private String flowOf(Arrival arrival) {
+    var keys = arrival.flow().isEmpty() && window.isBackedUp() ? tryFirstStep(arrival, 1) : null;
+    return keys == null || keys.isEmpty() ? arrival.flow() : keys.getFirst();
+  }
+
+  /** Returns the keys that it would use, or null if that cannot be found out at once. */
+  private @Nullable List<String> tryFirstStep(Arrival arrival, int enough) {
+    var hash = router.view().getTypesMap().get(arrival.type());
+    var program = hash == null ? null : service.programLoader.find(hash);
+    if (program == null || Flows.isLarge(arrival.input().size())) {
+      return null;
     }
+    var start = service.startOf(id, arrival.type(), arrival.input()).setProgram(hash).build();
+    return service.supervisor.keysOfFirstStep(program, start, enough);
+  }
 
-    /** Returns the keys that it would use, or null if that cannot be found out at once. */
-    private @Nullable List<String> tryFirstStep(Arrival arrival, int enough) {
-      var hash = router.view().getTypesMap().get(arrival.type());
-      var program = hash == null ? null : service.programLoader.find(hash);
-      if (program == null || Flows.isLarge(arrival.input().size())) {
-        return null;
-      }
-      var start = service.startOf(id, arrival.type(), arrival.input()).setProgram(hash).build();
-      return service.supervisor.keysOfFirstStep(program, start, enough);
+  /** Without a place, any number of starts would pass the door while this one awaits the view. */
+  private void keepPlace() {
+    keepsPlace = true;
+    window.keepPlace();
+  }
+
+  private void leavePlace() {
+    if (keepsPlace) {
+      keepsPlace = false;
+      window.givenUp();
     }
+  }
 
-    /** Without a place, any number of starts would pass the door while this one awaits the view. */
-    private void keepPlace() {
-      keepsPlace = true;
-      window.keepPlace();
+  @Override
+  public void letIn() {
+    isLetIn = true;
+    var withBody = next;
+    next = _ -> {};
+    withBody.accept(this);
+  }
+
+  @Override
+  public void refuse(String reason, int retryAfterSeconds) {
+    retryAfter.accept(retryAfterSeconds);
+    then.accept(
+        new Outcome.Refused<>(
+            Why.OVERLOADED, reason.isEmpty() ? ClientRequest.OVERLOADED : reason));
+  }
+
+  /** Starts a workflow, and answers once it is durable. */
+  public void start(String type, ByteString input, String trace) {
+    if (input.size() > Limits.MAX_BODY_BYTES) {
+      then.accept(new Outcome.Refused<>(Why.INVALID, "An input may have 1 MiB at most."));
+    } else {
+      start(service.startOf(id, type, input).setTrace(trace));
     }
+  }
 
-    private void leavePlace() {
-      if (keepsPlace) {
-        keepsPlace = false;
-        window.givenUp();
-      }
+  void start(Start.Builder start) {
+    keepPlace();
+    var request = open(start, service.timings.timeoutMillis);
+    service.load(
+        viewRequest == 0 ? service.withAllDeploys.begin() : viewRequest,
+        start.getType(),
+        request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
+        request.whileOpen(
+            program -> {
+              start.setProgram(program.hash()).setOnEnd(program.onEnd(start.getType()));
+              var problem = service.supervisor.problemWith(program, start);
+              if (problem.isPresent()) {
+                refuseUnlessRepeat(request, start, problem.get());
+              } else {
+                send(request, start, request::done);
+              }
+            }));
+  }
+
+  /** Runs a transaction, and answers once it has ended. */
+  public void transact(ClientService.CheckedTransaction checked) {
+    var start = service.startOf(id, Program.TRANSACTION, checked.body().input());
+    keepPlace();
+    var request = open(start, service.timings.longTimeoutMillis);
+    if (checked.problem().isPresent()) {
+      request.refuse(Why.INVALID, checked.problem().get());
+    } else {
+      start.addAllTakeOutlines(checked.body().outlines());
+      Consumer<Status> started = status -> awaitEnding(request, status);
+      service.grants.<Status>check(
+          Namespace.of(id),
+          checked.foreign(),
+          () -> send(request, start, started),
+          refusal -> endUnlessRepeat(request, start, refusal, started));
     }
+  }
 
-    @Override
-    public void letIn() {
-      isLetIn = true;
-      var withBody = next;
-      next = _ -> {};
-      withBody.accept(this);
+  private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
+    long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
+    var request = new ClientRequest<>(id, leftMillis, router, loop, then);
+
+    request.hold(way, Priority.START, start.getInput().size());
+    return request;
+  }
+
+  private void send(ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
+    var asked = HomeRequest.newBuilder().setStart(start);
+    if (needs != null) {
+      asked.setNeeds(needs);
     }
-
-    @Override
-    public void refuse(String reason, int retryAfterSeconds) {
-      retryAfter.accept(retryAfterSeconds);
-      then.accept(
-          new Outcome.Refused<>(
-              Why.OVERLOADED, reason.isEmpty() ? ClientRequest.OVERLOADED : reason));
+    Consumer<HomeResponse> answered =
+        response -> service.statuses.onStatus(request, id, response, started);
+    // A large start has a queue of its own, and a trigger's may wait for another shard.
+    if (start.getParty() == Party.CLIENTS && TimedIds.isFromTheFuture(id, loop.wallMillis())) {
+      var why = "The time in this id lies in the future. Check the clock of the client.";
+      endUnlessRepeat(request, start, new Outcome.Refused<>(Why.INVALID, why), started);
+    } else if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
+      request.ask(asked, answered);
+    } else {
+      request.askThrough(window, asked, answered);
     }
+    leavePlace();
+  }
 
-    /** Starts a workflow, and answers once it is durable. */
-    public void start(String type, ByteString input, String trace) {
-      if (input.size() > Limits.MAX_BODY_BYTES) {
-        then.accept(new Outcome.Refused<>(Why.INVALID, "An input may have 1 MiB at most."));
-      } else {
-        start(service.startOf(id, type, input).setTrace(trace));
-      }
-    }
-
-    void start(Start.Builder start) {
-      keepPlace();
-      var request = open(start, service.timings.timeoutMillis);
-      service.load(
-          viewRequest == 0 ? service.withAllDeploys.begin() : viewRequest,
-          start.getType(),
-          request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
-          request.whileOpen(
-              program -> {
-                start.setProgram(program.hash()).setOnEnd(program.onEnd(start.getType()));
-                var problem = service.supervisor.problemWith(program, start);
-                if (problem.isPresent()) {
-                  refuseUnlessRepeat(request, start, problem.get());
-                } else {
-                  send(request, start, request::done);
-                }
-              }));
-    }
-
-    /** Runs a transaction, and answers once it has ended. */
-    public void transact(ClientService.CheckedTransaction checked) {
-      var start = service.startOf(id, Program.TRANSACTION, checked.body().input());
-      keepPlace();
-      var request = open(start, service.timings.longTimeoutMillis);
-      if (checked.problem().isPresent()) {
-        request.refuse(Why.INVALID, checked.problem().get());
-      } else {
-        start.addAllTakeOutlines(checked.body().outlines());
-        Consumer<Status> started = status -> awaitEnding(request, status);
-        service.grants.<Status>check(
-            Namespace.of(id),
-            checked.foreign(),
-            () -> send(request, start, started),
-            refusal -> endUnlessRepeat(request, start, refusal, started));
-      }
-    }
-
-    private ClientRequest<Status> open(Start.Builder start, long timeoutMillis) {
-      long leftMillis = Math.max(1, arrivedAtMillis + timeoutMillis - loop.millis());
-      var request = new ClientRequest<>(id, leftMillis, router, loop, then);
-
-      request.hold(way, Priority.START, start.getInput().size());
-      return request;
-    }
-
-    private void send(
-        ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
-      var asked = HomeRequest.newBuilder().setStart(start);
-      if (needs != null) {
-        asked.setNeeds(needs);
-      }
-      Consumer<HomeResponse> answered =
-          response -> service.statuses.onStatus(request, id, response, started);
-      // A large start has a queue of its own, and a trigger's may wait for another shard.
-      if (TimedIds.isFromTheFuture(id, loop.wallMillis())) {
-        var why = "The time in this id lies in the future. Check the clock of the client.";
-        endUnlessRepeat(request, start, new Outcome.Refused<>(Why.INVALID, why), started);
-      } else if (Flows.isLarge(start.getInput().size()) || start.hasStarter()) {
-        request.ask(asked, answered);
-      } else {
-        request.askThrough(window, asked, answered);
-      }
-      leavePlace();
-    }
-  
   /** A start that the latest deploy refuses may repeat one that an earlier deploy accepted. */
   private void refuseUnlessRepeat(
       ClientRequest<Status> clientRequest, Start.Builder start, String why) {
@@ -266,5 +241,4 @@ import dev.fermata.core.schema.Needs;
             service.statuses.onStatus(
                 clientRequest, id, response, newer -> awaitEnding(clientRequest, newer)));
   }
-
 }

@@ -130,7 +130,7 @@ class TimedIdsTest {
     jumpClocks(NODES, 11 * MINUTE);
 
     assertThat(stored(TIMED_IDS)).isEmpty();
-    assertThat(stored(OTHER_IDS)).isEmpty();
+    assertThat(stored(OTHER_IDS)).as("that of the consumer's definition").hasSize(1);
   }
 
   @Test
