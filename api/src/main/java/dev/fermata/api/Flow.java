@@ -203,6 +203,24 @@ public interface Flow {
    */
   long random(long bound);
 
+  /**
+   * Lets new code take over workflows that have already done something the old way. It is false
+   * where a workflow had passed this place before it was migrated, and otherwise true:
+   *
+   * <pre>{@code
+   * if (flow.patched("screening")) {
+   *   flow.call(SCREEN, buyer);
+   * }
+   * }</pre>
+   *
+   * <p>Each pass has its own answer, so a loop can get false and later true. A rewind or a later
+   * migration changes no answer. Give each place its own name, and keep the answer in a variable if
+   * two places must agree.
+   *
+   * @param name of the same form as a workflow's id
+   */
+  boolean patched(String name);
+
   // Reports. They are what the workflow says about itself, and promise no commit. No workflow can
   // read them, and new code may report otherwise.
 

@@ -85,6 +85,7 @@ final class LimitsPage {
                   count("Labels, of all its branches together", Budget.LABELS.most(), HALTED),
                   bytes("A label's name", Labels.MAX_NAME_BYTES, "`label` throws"),
                   bytes("A label's value", Labels.MAX_VALUE_BYTES, "`label` throws"),
+                  count("Names given to `patched`", Budget.PATCHES.most(), HALTED),
                   bytes("Progress", Budget.PROGRESS_BYTES.most(), HALTED),
                   bytes("One message to it", Mail.MAX_MESSAGE_BYTES, "400"),
                   count("Unread messages in one mailbox", Mail.MAX_UNREAD, "429"),

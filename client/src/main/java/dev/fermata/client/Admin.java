@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,28 @@ public final class Admin {
       Map<String, String> rates,
       Set<String> changeShared,
       Set<String> replace) {
+    return deploy(jar, services, limits, rates, changeShared, replace, OptionalInt.empty());
+  }
+
+  /**
+   * Deploys a program for only a percentage of the new workflows of its types. With 0 it gets only
+   * those that are migrated to it. An ordinary deploy of it, or of another, ends the ramp.
+   */
+  public Deployed ramp(byte[] jar, int percent) {
+    return deploy(jar, Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), OptionalInt.of(percent));
+  }
+
+  /** A deploy with all of its options. See {@link #ramp} for the last. */
+  public Deployed deploy(
+      byte[] jar,
+      Map<String, String> services,
+      Map<String, Integer> limits,
+      Map<String, String> rates,
+      Set<String> changeShared,
+      Set<String> replace,
+      OptionalInt rampPercent) {
     var query = new StringJoiner("&", "/v1/admin/programs?", "");
+    rampPercent.ifPresent(percent -> query.add("ramp=" + percent));
     services.forEach((name, url) -> query.add("service=" + encode(name + "=" + url)));
     limits.forEach((name, calls) -> query.add("limit=" + encode(name + "=" + calls)));
     rates.forEach((name, rate) -> query.add("rate=" + encode(name + "=" + rate)));
@@ -121,9 +143,29 @@ public final class Admin {
   /** The same, but a workflow that lacks one of these labels is {@code skipped}. */
   public List<Migration> migrate(
       List<String> ids, boolean dryRun, boolean allowRepeats, List<Label> labels) {
+    return migrate(ids, dryRun, allowRepeats, labels, null);
+  }
+
+  /**
+   * The same, but to a chosen program.
+   *
+   * @param to the beginning of the hash of a type's default program or of its {@link #ramp}'s, or
+   *     null for the default one
+   */
+  public List<Migration> migrate(
+      List<String> ids,
+      boolean dryRun,
+      boolean allowRepeats,
+      List<Label> labels,
+      @Nullable String to) {
     record Results(List<Migration> results) {}
     var path = "/v1/admin/migrations" + new Condition(null, labels).query();
-    var order = Map.of("ids", ids, "dryRun", dryRun, "allowRepeats", allowRepeats);
+    var order =
+        new HashMap<String, Object>(
+            Map.of("ids", ids, "dryRun", dryRun, "allowRepeats", allowRepeats));
+    if (to != null) {
+      order.put("to", to);
+    }
     return requests.change("POST", path, order, TO_WORK, Results.class).results();
   }
 

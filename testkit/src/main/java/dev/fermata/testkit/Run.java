@@ -10,13 +10,16 @@ import dev.fermata.core.inspect.Replay;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
+import dev.fermata.core.program.Jars;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.SelfReport;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.memory.SoloCluster;
@@ -154,6 +157,12 @@ public final class Run {
   /** Moves it to the latest deploy, as {@code fermata migrate} would. Fails if that is refused. */
   public void migrate() {
     migrate(new Migrator.Options(false, false));
+  }
+
+  /** The same to a version that is the default or has a {@link TestCluster#ramp}. */
+  public void migrateTo(Class<?>... workflows) {
+    var to = Jars.name(Digests.sha256(TestCluster.pack(List.of(workflows))));
+    migrate(new Migrator.Options(false, false, Stamps.NONE, List.of(), to));
   }
 
   void migrate(Migrator.Options options) {

@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -83,6 +84,8 @@ public final class TestCluster {
   private @Nullable ConflictCheck conflictCheck;
   private Namespace namespace = Namespace.DEFAULT;
   private int deployedServices = -1;
+  private @Nullable ByteString rampJar;
+  private int rampPercent;
   private int ids;
 
   private TestCluster(List<Class<?>> classes, Function<Program, Program> mode) {
@@ -195,8 +198,20 @@ public final class TestCluster {
   public void redeploy(Set<String> replacedChannels, Class<?>... workflows) {
     deploy(); // The new version is checked against the last, even if that has never run.
     jar = load(List.of(workflows));
+    rampJar = null;
     deployedServices = -1;
     deploy(replacedChannels);
+  }
+
+  /**
+   * Deploys a version for only a percentage of the new workflows, as {@code fermata deploy --ramp}
+   * does. Their ids decide which. Others get to it by {@link Run#migrateTo}.
+   */
+  public void ramp(int percent, Class<?>... workflows) {
+    rampJar = load(List.of(workflows));
+    rampPercent = percent;
+    deployedServices = -1;
+    deploy();
   }
 
   /** Stands in for an operation of an outside service. A call of one without a stub fails. */
@@ -457,6 +472,14 @@ public final class TestCluster {
       cluster.<Admin.Deployed>done(
           then ->
               cluster.lane().admin().deploy(namespace, jar, settings, replaced, Stamps.NONE, then));
+      var ramped = rampJar;
+      if (ramped != null) {
+        var percent = OptionalInt.of(rampPercent);
+        var admin = cluster.lane().admin();
+        cluster.<Admin.Deployed>done(
+            then ->
+                admin.deploy(namespace, ramped, settings, replaced, percent, Stamps.NONE, then));
+      }
       deployedServices = addresses.size();
     }
   }

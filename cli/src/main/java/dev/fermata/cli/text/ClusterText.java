@@ -26,6 +26,7 @@ public final class ClusterText {
                 : "",
             cluster.path("warnings").valueStream().map(it -> it.asText() + "\n").collect(joining()),
             preferredZones(cluster),
+            ramps(cluster),
             resharding(cluster),
             groups(cluster),
             obstacles(cluster, _ -> true),
@@ -87,6 +88,22 @@ public final class ClusterText {
     cluster.path("shards").forEach(shard -> groups.put("shard " + shard.path("id"), shard));
     groups.put("sequencer", cluster.path("sequencer"));
     return groups;
+  }
+
+  private static String ramps(JsonNode cluster) {
+    return cluster
+        .path("programs")
+        .valueStream()
+        .filter(it -> it.has("ramp"))
+        .map(
+            it ->
+                "%s: %d%% of new workflows run %.12s, and the others %.12s.\n"
+                    .formatted(
+                        Table.text(it.path("type").asText()),
+                        it.at("/ramp/percent").asInt(),
+                        it.at("/ramp/program").asText(),
+                        it.path("program").asText()))
+        .collect(joining());
   }
 
   private static String nodes(JsonNode cluster) {

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -72,19 +74,40 @@ public final class DeployCommand implements Callable<Integer> {
       })
   private Set<String> replace = new LinkedHashSet<>();
 
+  @Option(
+      names = "--ramp",
+      paramLabel = "PERCENT",
+      description = {
+        "Gives this program only a share of the new workflows, such as 5%%. With 0 it gets only those that are migrated to it.",
+        "A deploy without this option ends the ramp."
+      })
+  private @Nullable String ramp;
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is no file. Name the JAR that 'mvn package' leaves in target.");
     }
+    if (ramp != null && !ramp.matches("[0-9]{1,3}%?")) {
+      throw new IllegalArgumentException("--ramp takes a whole percentage, such as 5%.");
+    }
+    var percent =
+        ramp == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(Integer.parseInt(ramp.replace("%", "")));
     try (var client = cluster.connect()) {
       var program =
           client
               .admin()
-              .deploy(Files.readAllBytes(jar), services, limits, rates, changeShared, replace);
+              .deploy(
+                  Files.readAllBytes(jar), services, limits, rates, changeShared, replace, percent);
       System.out.printf(
           "Deployed %s as %.12s: %s%n",
           jar.getFileName(), program.hash(), String.join(", ", program.types()));
+      percent.ifPresent(
+          it ->
+              System.out.printf(
+                  "It gets %d%% of the new workflows of types that have another program.%n", it));
       program.warnings().forEach(warning -> Output.tell("Warning: %s", warning));
     }
     return 0;

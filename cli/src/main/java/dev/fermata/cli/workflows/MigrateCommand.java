@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExamples:",
       "  fermata migrate po-17",
+      "  fermata migrate po-17 --to 8c41d0",
       "  fermata migrate --all --type purchase --program 3f2a9c --dry-run"
     })
 public final class MigrateCommand implements Callable<Integer> {
@@ -45,6 +47,14 @@ public final class MigrateCommand implements Callable<Integer> {
 
   @ArgGroup(multiplicity = "1")
   private Selection selection = new Selection();
+
+  @Option(
+      names = "--to",
+      paramLabel = "HASH",
+      description =
+          "The program to move them to, by the beginning of its hash: that of a ramp, or the"
+              + " default one. Without this, the workflows of a ramp stay where they are.")
+  private @Nullable String to;
 
   @Option(names = "--dry-run", description = "Only says what would happen.")
   private boolean dryRun;
@@ -89,7 +99,7 @@ public final class MigrateCommand implements Callable<Integer> {
     var ids = batch;
     for (int tries = 1; !ids.isEmpty(); tries++) {
       var unknown = new ArrayList<String>();
-      for (var result : client.admin().migrate(ids, dryRun, allowRepeats, selection.labels())) {
+      for (var result : client.admin().migrate(ids, dryRun, allowRepeats, selection.labels(), to)) {
         if (result.outcome().equals("unknown") && tries < MAX_TRIES) {
           unknown.add(result.id());
         } else {
@@ -144,7 +154,8 @@ public final class MigrateCommand implements Callable<Integer> {
     outcomes.forEach(
         (outcome, count) -> {
           if (!outcome.equals("migrated")) {
-            var words = outcome.equals("current") ? "on the latest deploy already" : outcome;
+            var target = to == null ? "the latest deploy" : "that program";
+            var words = outcome.equals("current") ? "on " + target + " already" : outcome;
             parts.add("%,d %s".formatted(count, words));
           }
         });

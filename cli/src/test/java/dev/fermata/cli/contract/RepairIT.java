@@ -80,6 +80,31 @@ class RepairIT {
   }
 
   @Test
+  void aFixReachesAParkedWorkflowAndNoNewOne() throws IOException {
+    deploy(BuggyRefund.class);
+    start("ramp-parked", 0);
+    var fix = folder.resolve("fix.jar");
+    Files.write(fix, Program.pack(List.of(FixedRefund.class)).toByteArray());
+    assertThat(run("deploy", fix, "--ramp", "half").fails()).contains("whole percentage");
+    assertThat(run("deploy", fix, "--ramp", "101").fails()).contains("0 to 100");
+    var hash = run("deploy", fix, "--ramp", "0%").succeeds().split(" as |:", -1)[1];
+    assertThat(run("status").succeeds()).contains("refund: 0% of new workflows run " + hash);
+    start("ramp-new", 0);
+
+    assertThat(run("migrate", "ramp-parked", "--to", "fix").fails()).contains("6 digits");
+    assertThat(run("migrate", "ramp-parked", "--to", "000000").fails()).contains("--ramp 0");
+    assertThat(run("migrate", "ramp-parked", "--to", hash).succeeds()).contains("Migrated 1.");
+    run("answer", "ramp-parked", APPROVED).succeeds();
+    run("answer", "ramp-new", APPROVED).succeeds();
+    assertThat(rig.http.ending("ramp-parked").path("result").asInt()).isEqualTo(100);
+    Await.require("the old bug", () -> status("ramp-new").has("paused"));
+
+    run("cancel", "ramp-new").succeeds();
+    deploy(FixedRefund.class);
+    assertThat(run("status").succeeds()).doesNotContain("of new workflows");
+  }
+
+  @Test
   void aConflictIsNotWaivedInPassing() throws IOException {
     deploy(Payments.class);
     run("put", "invoices", "batch", "{\"number\": 3}").succeeds();

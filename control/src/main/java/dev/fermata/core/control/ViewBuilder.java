@@ -17,9 +17,11 @@ import dev.fermata.core.schema.GrantChange;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Ramp;
 import dev.fermata.core.schema.Restored;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.schema.WriteMode;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;
@@ -29,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -211,8 +214,7 @@ final class ViewBuilder {
   /** Applies a deploy. Returns the reason for a refusal, or null. */
   @Nullable String deploy(Deploy deploy) {
     boolean inForce =
-        deploy.getTypesList().stream()
-                .allMatch(type -> deploy.getProgram().equals(next.getTypesMap().get(type)))
+        deploy.getTypesList().stream().allMatch(type -> isInForce(deploy, type))
             && next.getServicesMap().entrySet().containsAll(deploy.getServicesMap().entrySet())
             && next.getServiceUsersMap()
                 .entrySet()
@@ -235,17 +237,36 @@ final class ViewBuilder {
       return "unused programs were being removed meanwhile. Deploy again.";
     }
     var replaced = new LinkedHashSet<>(next.getReplacedProgramsList());
+    replaced.addAll(DeployedPrograms.in(next));
     for (var type : deploy.getTypesList()) {
-      replaced.add(next.getTypesOrDefault(type, deploy.getProgram()));
-      next.putTypes(type, deploy.getProgram());
+      var ramp = rampOf(deploy, type);
+      if (ramp == null) {
+        next.putTypes(type, deploy.getProgram()).removeRamps(type);
+      } else {
+        next.putRamps(type, ramp);
+      }
     }
-    replaced.removeAll(next.getTypesMap().values());
+    replaced.removeAll(DeployedPrograms.in(next));
     next.clearReplacedPrograms().addAllReplacedPrograms(replaced);
     next.putAllServiceLimits(deploy.getServiceLimitsMap());
     next.putAllServiceRates(deploy.getServiceRatesMap());
     next.putAllServiceUsers(deploy.getServiceUsersMap());
     next.putAllServices(deploy.getServicesMap()).setDeployedIn(version);
     return null;
+  }
+
+  private boolean isInForce(Deploy deploy, String type) {
+    var ramp = rampOf(deploy, type);
+    return Objects.equals(ramp, next.getRampsMap().get(type))
+        && (ramp != null || deploy.getProgram().equals(next.getTypesMap().get(type)));
+  }
+
+  /** Null if the deploy is to have all of this type, as it does if no other program has it. */
+  private @Nullable Ramp rampOf(Deploy deploy, String type) {
+    var program = deploy.getProgram();
+    return deploy.hasRampPercent() && !next.getTypesOrDefault(type, program).equals(program)
+        ? Ramp.newBuilder().setProgram(program).setPercent(deploy.getRampPercent()).build()
+        : null;
   }
 
   @Nullable String grant(GrantChange change) {
@@ -274,6 +295,7 @@ final class ViewBuilder {
         next.setBackupOffset(restored.getBackupOffset());
       }
       next.putAllTypes(restored.getTypesMap()).putAllServices(restored.getServicesMap());
+      next.putAllRamps(restored.getRampsMap());
       next.putAllServiceLimits(restored.getServiceLimitsMap());
       next.putAllServiceRates(restored.getServiceRatesMap());
       next.putAllServiceUsers(restored.getServiceUsersMap());

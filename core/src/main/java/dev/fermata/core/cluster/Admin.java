@@ -29,6 +29,7 @@ import dev.fermata.core.schema.Zones;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.view.ControlRequests;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.Grants;
 import dev.fermata.core.view.Grants.Grant;
 import dev.fermata.core.view.Stamps;
@@ -37,6 +38,7 @@ import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -162,7 +164,24 @@ public final class Admin {
       Set<String> replaced,
       Stamp stamp,
       Consumer<Outcome<Deployed>> then) {
-    if (!services.hasOnlyLocalNames()) {
+    deploy(namespace, jar, services, replaced, OptionalInt.empty(), stamp, then);
+  }
+
+  /**
+   * @param rampPercent if present, the JAR gets only that share of the new workflows of each type
+   *     that has another program
+   */
+  public void deploy(
+      Namespace namespace,
+      ByteString jar,
+      ServiceSettings services,
+      Set<String> replaced,
+      OptionalInt rampPercent,
+      Stamp stamp,
+      Consumer<Outcome<Deployed>> then) {
+    if (rampPercent.orElse(0) < 0 || rampPercent.orElse(0) > DeployedPrograms.ALL) {
+      then.accept(invalid("a ramp is a percentage from 0 to 100"));
+    } else if (!services.hasOnlyLocalNames()) {
       then.accept(invalid("a service's name cannot begin with the character U+000E"));
     } else if (jar.size() > MAX_JAR_BYTES) {
       then.accept(invalid("a JAR may have up to " + MAX_JAR_BYTES + " bytes"));
@@ -171,7 +190,9 @@ public final class Admin {
     } else if (jobs.router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>(Backups.RESTORING));
     } else {
-      new Deployment(jobs, programLoader, namespace, jar, services, replaced, stamp, then).start();
+      new Deployment(
+              jobs, programLoader, namespace, jar, services, replaced, rampPercent, stamp, then)
+          .start();
     }
   }
 

@@ -19,14 +19,14 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.view.ControlRequests;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -42,6 +42,7 @@ final class Deployment {
   private final ServiceSettings services;
   private final Takeovers takeovers;
   private final RecordChanges recordChanges;
+  private final OptionalInt rampPercent;
   private final Stamp stamp;
   private final AdminJobs.Job<Outcome<Admin.Deployed>> job;
 
@@ -52,6 +53,7 @@ final class Deployment {
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
+      OptionalInt rampPercent,
       Stamp stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
     this.jobs = jobs;
@@ -61,6 +63,7 @@ final class Deployment {
     this.services = services;
     this.takeovers = new Takeovers(replaced);
     this.recordChanges = new RecordChanges(replaced);
+    this.rampPercent = rampPercent;
     this.stamp = stamp;
     this.job =
         jobs.begin(jobs.router.timings().request().deployTimeoutMillis, Deployment::late, then);
@@ -112,7 +115,7 @@ final class Deployment {
 
   /** Compares the program with those that are deployed now, as far as they load in time. */
   private void compare(Program program, ProgramLinter linter) {
-    var others = new LinkedHashSet<>(new TreeMap<>(ownPart().getTypesMap()).values());
+    var others = DeployedPrograms.in(ownPart());
     others.remove(program.hash());
     recordChanges.learn(program);
     var missing = new HashSet<>(others);
@@ -199,6 +202,7 @@ final class Deployment {
             .putAllServiceRates(services.rates())
             .putAllServiceUsers(services.users(view, program.types(), linter.called()))
             .setAfter(jobs.router.view().getVersion());
+    rampPercent.ifPresent(deploy::setRampPercent);
     var request =
         Stamps.on(
             ControlRequest.newBuilder().setDeploy(LocalDeploys.stored(deploy.build(), namespace)),

@@ -35,6 +35,7 @@ import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.GrantGate;
 import dev.fermata.core.view.ViewRefresher;
 import dev.fermata.core.workflow.Program;
@@ -163,6 +164,7 @@ public final class ClientService {
             load(
                 withAllDeploys.begin(),
                 type,
+                "",
                 why -> clientRequest.refuse(Why.INVALID, why),
                 program -> {
                   var problem =
@@ -377,11 +379,12 @@ public final class ClientService {
     return true;
   }
 
-  /** Loads the program of a workflow type, as of the latest deploy that has returned. */
-  void load(long viewRequest, String type, Consumer<String> missing, Consumer<Program> then) {
+  /** Loads the program for a new workflow, as of the latest deploy that has returned. */
+  void load(
+      long viewRequest, String type, String id, Consumer<String> missing, Consumer<Program> then) {
     Runnable load =
         () -> {
-          var hash = router.view().getTypesMap().get(type);
+          var hash = DeployedPrograms.forStart(router.view(), type, id);
           if (hash != null) {
             programLoader.load(hash, then);
             return;

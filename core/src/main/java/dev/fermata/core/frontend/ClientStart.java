@@ -17,6 +17,7 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.TimedIds;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.workflow.Program;
 import java.util.List;
 import java.util.function.Consumer;
@@ -94,7 +95,7 @@ public final class ClientStart implements Door.Visitor {
 
   /** Returns the keys that it would use, or null if that cannot be found out at once. */
   private @Nullable List<String> tryFirstStep(Arrival arrival, int enough) {
-    var hash = router.view().getTypesMap().get(arrival.type());
+    var hash = DeployedPrograms.forStart(router.view(), arrival.type(), id);
     var program = hash == null ? null : service.programLoader.find(hash);
     if (program == null || Flows.isLarge(arrival.input().size())) {
       return null;
@@ -147,6 +148,7 @@ public final class ClientStart implements Door.Visitor {
     service.load(
         viewRequest == 0 ? service.withAllDeploys.begin() : viewRequest,
         start.getType(),
+        id,
         request.whileOpen(why -> refuseUnlessRepeat(request, start, why)),
         request.whileOpen(
             program -> {

@@ -51,7 +51,7 @@ public record Replay(TracedReplay run, Optional<String> difference) {
    */
   public static Replay of(Export export, ByteString jar, int maxEntries) {
     var old = of(export, 0).run();
-    var run = TracedReplay.of(load(jar), export.getHistory(), maxEntries);
+    var run = TracedReplay.ofAnother(load(jar), export.getHistory(), maxEntries);
     return new Replay(run, fromJournal(export, run).or(() -> between(old, run)));
   }
 

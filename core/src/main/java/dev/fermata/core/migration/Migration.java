@@ -6,6 +6,7 @@ import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult.Kind;
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.program.Jars;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Checkpoint;
@@ -18,6 +19,7 @@ import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.schema.MigrationVerdict;
 import dev.fermata.core.schema.PauseWorkflow;
 import dev.fermata.core.tuple.Labels;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.CheckpointPieces;
 import dev.fermata.core.workflow.Program;
@@ -26,6 +28,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,11 +118,16 @@ final class Migration {
     var status = found.getStatus();
     var current =
         status.hasEnding() ? status.getProgram() : found.getHistory().getStart().getProgram();
-    var latest = migrator.router.view().getTypesMap().get(status.getType());
+    var latest = targetFor(status.getType(), current);
     if (proposed != null && (current.equals(proposed) || current.equals(latest))) {
       release(found, () -> end(Kind.MIGRATED, ""));
     } else if (status.hasEnding()) {
       reportEnded(current, latest);
+    } else if (latest == null && !current.isEmpty() && !options.to().isEmpty()) {
+      var why =
+          "No single program %s is deployed for the type '%s'. Deploy its JAR, with --ramp 0 if it is to get no new workflows."
+              .formatted(options.to(), Namespace.localName(status.getType()));
+      release(found, () -> end(Kind.REFUSED, why));
     } else if (latest == null || current.isEmpty() || latest.equals(current)) {
       boolean byHand = status.getPaused().getReason().equals("operator");
       var detail = byHand ? "It needs no migration, and is still paused. Resume it." : "";
@@ -138,6 +146,25 @@ final class Migration {
   }
 
   /**
+   * Unless a target is named, a workflow of a ramp stays there. Null if there is no such program.
+   */
+  private @Nullable ByteString targetFor(String type, ByteString current) {
+    var view = migrator.router.view();
+    var ramp = view.getRampsMap().get(type);
+    var ramped = ramp == null ? null : ramp.getProgram();
+    if (options.to().isEmpty()) {
+      return current.equals(ramped) ? ramped : view.getTypesMap().get(type);
+    } else if (Jars.name(current).startsWith(options.to())) {
+      return current;
+    }
+    var named =
+        Stream.of(view.getTypesMap().get(type), ramped)
+            .filter(it -> it != null && Jars.name(it).startsWith(options.to()))
+            .toList();
+    return named.size() == 1 ? named.getFirst() : null;
+  }
+
+  /**
    * Says on which program the workflow ended, since this request may repeat one that migrated it.
    * The program is empty once the journal has been purged.
    */
@@ -147,6 +174,7 @@ final class Migration {
       end(proposed == null ? Kind.ENDED : Kind.UNKNOWN, detail);
     } else {
       var deploy = endedOn.equals(latest) ? "the latest deploy" : "an earlier deploy";
+      deploy = options.to().isEmpty() ? deploy : "the program " + Jars.name(endedOn);
       end(Kind.ENDED, "It ended on " + deploy + ".");
     }
   }

@@ -37,10 +37,12 @@ public final class Migrator {
    * @param allowRepeats also moves a workflow whose calls the new code would make under other keys
    * @param stamp see {@link Stamps}
    * @param ifLabelled a workflow that lacks one of these is skipped
+   * @param to the beginning of the target's hash, or empty for the default program of each type
    */
-  public record Options(boolean dryRun, boolean allowRepeats, Stamp stamp, List<Label> ifLabelled) {
+  public record Options(
+      boolean dryRun, boolean allowRepeats, Stamp stamp, List<Label> ifLabelled, String to) {
     public Options(boolean dryRun, boolean allowRepeats) {
-      this(dryRun, allowRepeats, Stamps.NONE, List.of());
+      this(dryRun, allowRepeats, Stamps.NONE, List.of(), "");
     }
   }
 
@@ -75,6 +77,9 @@ public final class Migrator {
       List<String> ids, Options options, Consumer<Outcome<List<MigrationResult>>> then) {
     if (ids.isEmpty() || ids.size() > MAX_BATCH) {
       then.accept(new Outcome.Refused<>(Why.INVALID, "Give from 1 to " + MAX_BATCH + " ids."));
+    } else if (!options.to().matches("|[0-9a-f]{6,64}")) {
+      var why = "Name the program by at least the first 6 digits of the hash that its deploy gave.";
+      then.accept(new Outcome.Refused<>(Why.INVALID, why));
     } else if (router.view().getGroupsCount() == 0 || router.view().getRestoring()) {
       then.accept(new Outcome.Unknown<>("This node is not serving a cluster yet."));
     } else if (batches >= MAX_BATCHES) {

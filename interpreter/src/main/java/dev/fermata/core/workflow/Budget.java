@@ -25,6 +25,7 @@ public enum Budget {
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
   LABELS(Labels.MAX_COUNT, "labels", "Label only what clients search by."),
+  PATCHES(256, "names of patches", "Give each place in the code one name."),
   PROGRESS_BYTES(4 << 10, "bytes of progress", "Publish a summary."),
   MESSAGE_BYTES(1 << 20, "bytes in one request, input or result", "Send a reference instead.");
 

@@ -100,6 +100,7 @@ public final class Interpreter {
   Position seenUpTo = Position.getDefaultInstance();
 
   private @Nullable ForgottenQuestions forgotten;
+  private @Nullable Patches patches;
 
   /** How many reads of the space have been journaled since the last answer. */
   int readsInARow;
@@ -232,6 +233,11 @@ public final class Interpreter {
   ForgottenQuestions forgotten() {
     forgotten = forgotten == null ? new ForgottenQuestions(calls, start.getSecret()) : forgotten;
     return forgotten;
+  }
+
+  public Patches patches() {
+    patches = patches == null ? new Patches(this, journal) : patches;
+    return patches;
   }
 
   public KnownCalls calls() {

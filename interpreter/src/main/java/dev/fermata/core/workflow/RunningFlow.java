@@ -300,6 +300,16 @@ record RunningFlow(Interpreter interpreter) implements Flow {
   }
 
   @Override
+  public boolean patched(String name) {
+    if (!Limits.isId(Objects.requireNonNull(name, "a patch needs a name"))) {
+      throw new IllegalArgumentException(
+          "A patch is named like a workflow. " + Limits.RULE_FOR_IDS);
+    }
+    burn(name.length());
+    return interpreter.patches().ask(interpreter.running(), name);
+  }
+
+  @Override
   public <Q extends Record> void atCommit(Operation<Q, ?> operation, Q request) {
     var vote =
         interpreter.withKey("at commit", interpreter.callBuilder().beginVote(operation, request));

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link Ledger} learns of a program that a migration tries. No checkpoint holds it. */
 public final class TrialNotes {
@@ -20,4 +21,7 @@ public final class TrialNotes {
 
   /** The recorded calls that it has asked for, in its own words. Long requests are cut. */
   public final Map<ByteString, Intent> madeCalls = new LinkedHashMap<>(0);
+
+  /** Null unless the journal is another program's. */
+  Patches.@Nullable Trial patches;
 }

@@ -342,10 +342,7 @@ final class Documents {
           json.writeObjectFieldStart("sequencer");
           writeGroup(json, overview.sequencer());
           json.writeEndObject();
-          writeTexts(
-              json,
-              "types",
-              LocalDeploys.in(view, reader).getTypesMap().keySet().stream().sorted().toList());
+          ProgramRoutes.writeDeployed(json, LocalDeploys.in(view, reader));
         });
   }
 

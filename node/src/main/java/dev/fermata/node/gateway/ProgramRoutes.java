@@ -7,23 +7,29 @@ import static dev.fermata.node.security.Role.READ;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.program.Jars;
 import dev.fermata.core.program.ProgramSchemas;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.schema.CallRate;
 import dev.fermata.core.schema.Stamp;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.service.PulledServices;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.node.calls.Target;
 import dev.fermata.node.security.Role;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The routes by which programs are deployed and described. */
 final class ProgramRoutes {
@@ -73,7 +79,7 @@ final class ProgramRoutes {
    * Deploys the JAR in the body. The parameters give services their addresses and limits, and
    * "changeShared" names those that may be changed although other programs use them. "replace"
    * names the workflow types that it may take from unrelated programs, and the channels whose
-   * records it may change at will.
+   * records it may change at will. "ramp" gives it only a percentage of the new workflows.
    */
   private void deploy(Exchange exchange, Stamp stamp) {
     var services = new LinkedHashMap<String, String>();
@@ -125,8 +131,37 @@ final class ProgramRoutes {
             exchange.body(),
             settings,
             replaced,
+            rampPercent(exchange.parameter("ramp")),
             stamp,
             exchange.answering(ProgramRoutes::deployed));
+  }
+
+  /** Writes the types of one namespace's view, and the programs that they run. */
+  static void writeDeployed(JsonGenerator json, View own) throws IOException {
+    var types = new TreeMap<>(own.getTypesMap());
+    Documents.writeTexts(json, "types", List.copyOf(types.keySet()));
+    json.writeArrayFieldStart("programs");
+    for (var type : types.entrySet()) {
+      json.writeStartObject();
+      json.writeStringField("type", type.getKey());
+      json.writeStringField("program", Jars.name(type.getValue()));
+      var ramp = own.getRampsMap().get(type.getKey());
+      if (ramp != null) {
+        json.writeObjectFieldStart("ramp");
+        json.writeStringField("program", Jars.name(ramp.getProgram()));
+        json.writeNumberField("percent", ramp.getPercent());
+        json.writeEndObject();
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static OptionalInt rampPercent(@Nullable String text) {
+    if (text != null && !text.matches("[0-9]{1,3}")) {
+      throw new IllegalArgumentException("'ramp' must be a whole percentage from 0 to 100.");
+    }
+    return text == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(text));
   }
 
   private static Documents.Fields deployed(Admin.Deployed program) {

@@ -70,7 +70,7 @@ record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guard
   }
 
   private void migrate(Exchange exchange, Stamp stamp) {
-    var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats"));
+    var form = JsonBody.ofBody(exchange.body(), List.of("ids", "dryRun", "allowRepeats", "to"));
     exchange
         .tenant()
         .migrate(
@@ -79,7 +79,8 @@ record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guard
                 form.flag("dryRun"),
                 form.flag("allowRepeats"),
                 stamp,
-                exchange.labelsBeside("stamp")),
+                exchange.labelsBeside("stamp"),
+                Objects.requireNonNullElse(form.optionalText("to"), "")),
             exchange.whenDone(results -> exchange.answer(200, document(results))));
   }
 

@@ -43,6 +43,7 @@ import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
@@ -224,9 +225,10 @@ final class Tenant {
       ByteString jar,
       ServiceSettings services,
       Set<String> replaced,
+      OptionalInt rampPercent,
       Stamp stamp,
       Consumer<Outcome<Admin.Deployed>> then) {
-    backend.admin.deploy(namespace, jar, services, replaced, stamp, then);
+    backend.admin.deploy(namespace, jar, services, replaced, rampPercent, stamp, then);
   }
 
   void programs(Consumer<Outcome<SortedMap<String, Program>>> then) {

@@ -904,6 +904,10 @@ paths:
           in: query
           description: A workflow type that may be taken over although another Java package declares it now, or channel:NAME for a channel whose stored tuples may no longer match its record. Otherwise either is 409.
           schema: { type: array, items: { type: string } }
+        - name: ramp
+          in: query
+          description: The percentage of new workflows that this JAR gets, of each type that has another program. Without it the JAR gets all, and any ramp of its types ends.
+          schema: { type: integer, minimum: 0, maximum: 100 }
         - name: changeShared
           in: query
           description: A service that may be changed although other programs use it. Otherwise that is 409.
@@ -1008,6 +1012,10 @@ paths:
               required: [ids]
               properties:
                 ids: { type: array, minItems: 1, maxItems: 250, items: { type: string } }
+                to:
+                  type: string
+                  pattern: '^[0-9a-f]{6,64}$'
+                  description: The beginning of the hash of the type's default program, or of its ramp's. Without it they move to the default one, but those of a ramp stay.
                 dryRun: { type: boolean, default: false }
                 allowRepeats:
                   type: boolean
@@ -1958,6 +1966,21 @@ components:
                   weight: { type: integer, description: Its measured load as a multiple of the median shard's. }
         sequencer: { $ref: '#/components/schemas/Group' }
         types: { $ref: '#/components/schemas/Texts' }
+        programs:
+          type: array
+          description: What the new workflows of each type run.
+          items:
+            type: object
+            required: [type, program]
+            properties:
+              type: { type: string }
+              program: { type: string }
+              ramp:
+                type: object
+                required: [program, percent]
+                properties:
+                  program: { type: string }
+                  percent: { type: integer }
 
     Group:
       type: object

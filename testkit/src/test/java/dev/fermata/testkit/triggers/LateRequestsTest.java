@@ -291,7 +291,7 @@ class LateRequestsTest {
   }
 
   private MigrationResult.Kind migrate(Stamp stamp, boolean allowRepeats) {
-    var options = new Migrator.Options(false, allowRepeats, stamp, List.of());
+    var options = new Migrator.Options(false, allowRepeats, stamp, List.of(), "");
     List<MigrationResult> results =
         cluster.done(then -> cluster.lane().migrator().migrate(List.of("w"), options, then));
     return results.getFirst().kind();

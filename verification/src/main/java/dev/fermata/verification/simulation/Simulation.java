@@ -20,6 +20,7 @@ import dev.fermata.verification.simulation.load.DossierLoad;
 import dev.fermata.verification.simulation.load.JobLoad;
 import dev.fermata.verification.simulation.load.LargeChannel;
 import dev.fermata.verification.simulation.load.Models;
+import dev.fermata.verification.simulation.load.PatchLoad;
 import dev.fermata.verification.simulation.load.ReadOnlyPeriod;
 import dev.fermata.verification.simulation.load.Services;
 import dev.fermata.verification.simulation.load.TenantLoad;
@@ -62,6 +63,7 @@ public final class Simulation {
   private final TenantLoad tenants;
   private final JobLoad jobs;
   private final AuctionLoad auctions;
+  private final PatchLoad patches;
   private final DialogueLoad dialogues;
   private final FaultInjector injector;
   private final FinalStateCheck finalStateCheck;
@@ -88,6 +90,7 @@ public final class Simulation {
     this.tenants = new TenantLoad(fleet, clients, services);
     this.dialogues = new DialogueLoad(fleet, clients, services, seed);
     this.jobs = new JobLoad(fleet, clients);
+    this.patches = new PatchLoad(fleet, clients, services);
     this.auctions = new AuctionLoad(fleet, clients);
     this.backup = new BackupClient(fleet, clients);
     this.readOnly = new ReadOnlyPeriod(fleet, clients);
@@ -135,6 +138,7 @@ public final class Simulation {
     finish(tenants::open);
     finish(jobs::open);
     finish(auctions::open);
+    finish(patches::open);
     finish(dialogues::open);
     if (archive != null) {
       finish(archive::start);
@@ -180,6 +184,7 @@ public final class Simulation {
     services.moveTo(newClients);
     tenants.beforeRestore();
     dialogues.beforeRestore();
+    patches.beforeRestore();
     var newCheck = new FinalStateCheck(restored);
     Consumer<Runnable> finish = phase -> finish(phase, newClients, newCheck);
     finish.accept(() -> restored.bootstrap(newClients, first.getShards(), first.getOrigin()));
@@ -197,6 +202,7 @@ public final class Simulation {
     finish.accept(() -> tenants.closeAt(newClients));
     finish.accept(() -> jobs.closeAt(newClients));
     finish.accept(() -> auctions.closeAt(newClients));
+    finish.accept(() -> patches.closeAt(newClients));
     finish.accept(() -> dialogues.closeAt(newClients));
     finish.accept(moved::audit);
     if (!world.hasFailed()) {
@@ -230,6 +236,7 @@ public final class Simulation {
     tenants.useWithin(millis);
     jobs.useWithin(millis);
     auctions.useWithin(millis);
+    patches.useWithin(millis);
     dialogues.useWithin(millis);
     if (fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
       backup.backUpAfter(random.between(0, millis));

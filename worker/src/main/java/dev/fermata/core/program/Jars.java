@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Chunk;
 import dev.fermata.core.schema.ProgramRequest;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.DeployedPrograms;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ public final class Jars {
 
   /** Whether new workflows may begin on this program, and running ones move to it. */
   public static boolean isOpen(ByteString hash, View view) {
-    return view.getTypesMap().containsValue(hash) || view.getReplacedProgramsList().contains(hash);
+    return DeployedPrograms.includes(view, hash) || view.getReplacedProgramsList().contains(hash);
   }
 
   /**

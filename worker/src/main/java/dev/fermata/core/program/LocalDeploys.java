@@ -17,6 +17,7 @@ public final class LocalDeploys {
   public static View in(View view, Namespace namespace) {
     return View.newBuilder()
         .putAllTypes(own(view.getTypesMap(), namespace))
+        .putAllRamps(own(view.getRampsMap(), namespace))
         .putAllServices(own(view.getServicesMap(), namespace))
         .putAllServiceLimits(own(view.getServiceLimitsMap(), namespace))
         .putAllServiceRates(own(view.getServiceRatesMap(), namespace))
@@ -25,7 +26,11 @@ public final class LocalDeploys {
   }
 
   public static Deploy stored(Deploy local, Namespace namespace) {
-    return Deploy.newBuilder()
+    var stored = Deploy.newBuilder();
+    if (local.hasRampPercent()) {
+      stored.setRampPercent(local.getRampPercent());
+    }
+    return stored
         .setProgram(local.getProgram())
         .setAfter(local.getAfter())
         .addAllTypes(local.getTypesList().stream().map(namespace::stored).toList())

@@ -5,13 +5,13 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.Views;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,7 @@ public final class ProgramLoader {
 
   /** Loads the deployed programs before a workflow has to wait for one. */
   public void prefetch(View view) {
-    var deployed = new TreeMap<>(view.getTypesMap()).values().stream().distinct().toList();
+    var deployed = DeployedPrograms.in(view);
     if (deployed.size() > ProgramCache.MAX_PROGRAMS || cache.hasBeenFull()) {
       return; // They would only push out those that are in use, at each new view.
     }

@@ -2,6 +2,7 @@ package dev.fermata.core.program;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Compatibility;
 import java.util.HashMap;
@@ -9,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Keeps a deploy from hiding stored tuples. Each record that it has for a channel must read what
@@ -38,13 +38,13 @@ public final class RecordChanges {
 
   /** The channels that cannot be checked, since a program of this view has not been learnt. */
   public List<String> unchecked(View view, Program program) {
-    boolean knowsAll = deployed.keySet().containsAll(view.getTypesMap().values());
+    boolean knowsAll = deployed.keySet().containsAll(DeployedPrograms.in(view));
     return knowsAll ? List.of() : channelsToCheck(program);
   }
 
   /** Why the program may not be deployed. No channel may be {@link #unchecked}. */
   public List<String> conflicts(View view, Program program) {
-    var all = new LinkedHashSet<>(new TreeMap<>(view.getTypesMap()).values());
+    var all = DeployedPrograms.in(view);
     var conflicts = new LinkedHashSet<String>();
     for (var channel : channelsToCheck(program)) {
       int before = conflicts.size();

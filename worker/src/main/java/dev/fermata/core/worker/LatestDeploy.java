@@ -3,6 +3,8 @@ package dev.fermata.core.worker;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.View;
+import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import java.util.LinkedHashMap;
@@ -18,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class LatestDeploy {
   private final Worker worker;
   private final Ending ending;
-  private final Map<String, ByteString> latest;
+  private final View view;
 
   private final Map<ByteString, Program> loaded = new LinkedHashMap<>();
 
   LatestDeploy(Worker worker, Ending ending) {
     this.worker = worker;
     this.ending = ending;
-    latest = worker.router.view().getTypesMap();
+    view = worker.router.view();
   }
 
   /** Loads the programs that the children need, and then calls back. */
@@ -64,7 +66,8 @@ final class LatestDeploy {
   }
 
   private @Nullable ByteString newerProgram(Start child) {
-    var hash = latest.get(child.getType());
+    var hash =
+        DeployedPrograms.forChild(view, child.getType(), child.getWorkflow(), child.getProgram());
     return child.getProgram().equals(hash) ? null : hash;
   }
 }

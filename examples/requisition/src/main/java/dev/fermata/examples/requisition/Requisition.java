@@ -107,6 +107,10 @@ public final class Requisition {
   public static Order requisition(Flow flow, Request request) {
     flow.label("requester", request.requester());
     flow.label("item", request.item());
+    // This rule came later. A requisition from before it keeps its approvers, and still gets fixes.
+    if (request.approvers().contains(request.requester()) && flow.patched("no-self-approval")) {
+      throw flow.abort("self-approval");
+    }
     var goods = flow.reserve(SUPPLIES.at(request.item()), request.quantity(), RESERVATION);
     if (!goods.isGranted()) {
       throw flow.abort("out-of-stock");

@@ -176,6 +176,13 @@ class RequisitionTest {
     assertThat(cluster.count(CHAIRS)).isEqualTo(6);
   }
 
+  @Test
+  void nobodyApprovesARequisitionOfTheirOwn() {
+    var own = new Request("dana", "chair", 1, 100, List.of("dana", "eli"));
+
+    assertThat(cluster.start("requisition", own).abortReason()).isEqualTo("self-approval");
+  }
+
   private Run raise(int chairs) {
     var request = new Request("ann", "chair", chairs, 100, List.of("dana", "eli"));
     var raised = cluster.start("requisition", request);

@@ -23,6 +23,7 @@ import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Descriptions;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Ledger;
+import dev.fermata.core.workflow.Patches;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Reply;
@@ -78,7 +79,13 @@ public final class MigrationCheck {
   /** The given-up deeds that the program waits for, and is allowed to make again. */
   private final Set<ByteString> repeatedCalls = new LinkedHashSet<>();
 
-  private MigrationCheck(Program program, MigrationQuestion question) {
+  /** See {@link Patches#takeOver}. */
+  private final boolean patchesAfterTheEnd;
+
+  private boolean hasAskedAPatch;
+
+  private MigrationCheck(Program program, MigrationQuestion question, boolean patchesAfterTheEnd) {
+    this.patchesAfterTheEnd = patchesAfterTheEnd;
     this.program = program;
     this.question = question;
     businessKeys = new BusinessKeys(question);
@@ -89,10 +96,23 @@ public final class MigrationCheck {
     if (question.getConversion()) {
       return ConversionCheck.of(program, question);
     }
-    var check = new MigrationCheck(program, question);
-    return question.getBaselineOnly()
-        ? MigrationVerdict.newBuilder().setBaseline(check.baseline()).build()
-        : check.check(check.businessKeys.addedTo(question.getHistory()));
+    var check = new MigrationCheck(program, question, false);
+    if (question.getBaselineOnly()) {
+      return MigrationVerdict.newBuilder().setBaseline(check.baseline()).build();
+    }
+    var verdict = check.check();
+    if (verdict.getDifference().isEmpty()
+        || !check.hasAskedAPatch
+        || !question.getBaseline().getTroublesList().contains(STOPPED)) {
+      return verdict;
+    }
+    // The old side of a patch may be the very code that has failed.
+    var patched = new MigrationCheck(program, question, true).check();
+    return patched.getDifference().isEmpty() ? patched : verdict;
+  }
+
+  private MigrationVerdict check() {
+    return check(businessKeys.addedTo(question.getHistory()));
   }
 
   /** Runs the old program as far as {@link #check} runs the new one, unless it is a runaway. */
@@ -168,6 +188,7 @@ public final class MigrationCheck {
       }
     }
     var execution = open(history);
+    execution.interpreter().patches().takeOver(history, patchesAfterTheEnd);
     var journal = execution.journal();
     var premises = new Premises(execution, question.getBaseline());
     var terms = new AnswerTerms(program, execution, question);
@@ -188,6 +209,9 @@ public final class MigrationCheck {
     var withNewTerms = new ArrayList<Intent>();
     pause = runBeyond(execution, pause, _ -> withNewTerms.addAll(withNewTerms(execution)));
     var beyond = execution.drain();
+    var patches = execution.interpreter().patches().afterTheTakeover();
+    patches.ifPresent(verdict::addMemos);
+    hasAskedAPatch |= patches.isPresent();
     var baseline = question.getBaseline();
     var revived = revivedCalls(execution, history, pause);
     baseline.getTroublesList().forEach(revived::remove);

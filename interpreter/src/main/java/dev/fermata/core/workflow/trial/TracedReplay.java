@@ -108,6 +108,16 @@ public final class TracedReplay {
     return tracedReplay;
   }
 
+  /**
+   * The same for another program than the workflow's. It gets the patches that a migration gives.
+   */
+  public static TracedReplay ofAnother(Program program, History history, int maxEntries) {
+    var tracedReplay = new TracedReplay(program, history, maxEntries);
+    tracedReplay.interpreter.patches().takeOver(history, false);
+    tracedReplay.run();
+    return tracedReplay;
+  }
+
   /** How the program ended. Null if it still waits where the history ends. */
   public @Nullable Ending ending() {
     return ending;

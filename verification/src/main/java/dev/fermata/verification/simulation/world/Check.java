@@ -47,6 +47,8 @@ public enum Check {
    * question. One that changes no call or wait is invisible.
    */
   REPLIES,
+  /** A patch is false exactly where older code has passed it, and a ramp gets only its share. */
+  PATCHES,
   /** A restored cluster has exactly the commits below its backup's position. */
   EXACT_BACKUP,
   /**
