@@ -31,6 +31,8 @@ public final class Times {
       Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]{5,18}(Z|[+-][\\d:]{5,8})(\\[[^\\]]{1,64}])?");
   private static final DateTimeFormatter SORTABLE =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS'Z'", Locale.ROOT);
+  private static final int TO_SECONDS = "2027-01-05T12:00:00".length();
+  private static final int TO_NANOS = "2027-01-05T12:00:00.000000000".length();
   private static final int LAST_PLAIN_YEAR = 9_999;
 
   private Times() {}
@@ -84,6 +86,9 @@ public final class Times {
   private static String inUtc(String text) {
     if (!WITH_OFFSET.matcher(text).matches()) {
       return text;
+    } else if (text.endsWith("Z") && text.length() > TO_SECONDS && text.length() <= TO_NANOS + 1) {
+      var digits = text.substring(0, text.length() - 1);
+      return digits + ".000000000Z".substring(digits.length() - TO_SECONDS);
     }
     try {
       var time = instant(text).atOffset(ZoneOffset.UTC);

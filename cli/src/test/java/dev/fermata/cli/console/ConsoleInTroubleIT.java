@@ -81,7 +81,7 @@ class ConsoleInTroubleIT {
     hoard("held", 0);
     client.admin().pause("held");
 
-    open("cluster").click("1 paused").shows("held");
+    open("cluster").shows("and 1 paused").click("paused").shows("held");
     client.cancel("held");
   }
 

@@ -40,6 +40,8 @@ final class NamespaceRoutes {
         json -> {
           json.writeStringField("name", exchange.namespace().name());
           Documents.writeTexts(json, "types", exchange.tenant().types());
+          json.writeBooleanField("readOnly", exchange.tenant().isReadOnly());
+          json.writeBooleanField("restoring", exchange.tenant().isRestoring());
         };
     exchange.answer(200, Documents.object(fields));
   }

@@ -240,6 +240,14 @@ final class Tenant {
   }
 
   /** As far as this node knows. */
+  boolean isReadOnly() {
+    return backend.admin.map().view().getWriteMode().getReadOnly();
+  }
+
+  boolean isRestoring() {
+    return backend.admin.map().view().getRestoring();
+  }
+
   List<String> types() {
     var own = LocalDeploys.in(backend.admin.map().view(), namespace);
     return own.getTypesMap().keySet().stream().sorted().toList();

@@ -34,7 +34,10 @@ export function useToken(token) {
 export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN));
 
 /** Sends a text, and returns the text of the answer. */
-export async function send(method, path, body, timeoutMillis = TIMEOUT_MILLIS) {
+export const send = async (...request) => (await exchange(...request)).text;
+
+/** The same with the answer's status. */
+export async function exchange(method, path, body, timeoutMillis = TIMEOUT_MILLIS) {
   const request = { method, headers: headers(), body, cache: 'no-store', signal: AbortSignal.timeout(timeoutMillis) };
   const silent = () => Promise.reject(new Silence());
   const response = await fetch(`.${path}`, request).catch(silent);
@@ -44,7 +47,7 @@ export async function send(method, path, body, timeoutMillis = TIMEOUT_MILLIS) {
     const detail = isOfNode ? parse(text).detail : `A proxy answered with status ${response.status}.`;
     throw new (response.status === 401 ? Unauthorized : Refusal)(response.status, detail);
   }
-  return text;
+  return { status: response.status, text };
 }
 
 function headers() {

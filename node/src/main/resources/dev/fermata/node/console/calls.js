@@ -21,12 +21,12 @@ export function callsPage(filter) {
     return REFRESH_MILLIS;
   }
 
-  const states = ['', ...STATES].map((value) => h('option', { value, selected: value === filter.state }, value || 'any'));
+  const states = ['', ...STATES].map((value) => h('option', { value, defaultSelected: value === filter.state }, value || 'any'));
   return {
     element: card('After-commit calls, confirms, releases and notices that are not delivered',
       filterForm('calls',
         field('State', h('select', { name: 'state' }, states)),
-        field('Service', h('input', { name: 'service', value: filter.service ?? '' })),
+        field('Service', h('input', { name: 'service', defaultValue: filter.service ?? '' })),
         h('button', {}, 'Show')),
       results),
     refresh,

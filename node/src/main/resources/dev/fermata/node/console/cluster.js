@@ -3,12 +3,13 @@
 import { get, send } from './api.js';
 import { Series } from './chart.js';
 import { outage } from './condition.js';
-import { address, badge, card, count, div, h, inNamespace, link, note, silence, span, table, view } from './dom.js';
+import { busiest, servicesCard, typesCard } from './delays.js';
+import { address, badge, card, count, div, h, inNamespace, link, millis, note, silence, span, table, view } from './dom.js';
 
 const REFRESH_MILLIS = 1000;
 
 /** They outlive the page, so that a look at a workflow does not wipe the charts. */
-const series = { commits: new Series(), latency: new Series(), running: new Series(), conflicts: new Series() };
+const series = { commits: new Series(), duration: new Series(), latency: new Series(), running: new Series(), conflicts: new Series() };
 
 export function clusterPage() {
   const figures = view((activity, { shards }) => [tiles(activity, shards), silence(activity.silent)]);
@@ -16,37 +17,50 @@ export function clusterPage() {
   const shards = view(shardsCard);
   const nodes = view(nodesCard);
   const hottest = view(hottestCard);
+  const services = view(servicesCard);
+  const types = view(typesCard);
+  let speeds = [];
   return {
-    element: div('view', figures, div('columns', div('view', obstacles, shards), div('view', nodes, hottest))),
+    element: div('view', figures, div('columns', div('view', obstacles, services, shards), div('view', types, hottest, nodes))),
     async refresh() {
       const cluster = await get('/v1/cluster');
       obstacles.show(cluster);
-      shards.show(cluster);
+      shards.show(cluster, speeds);
       nodes.show(cluster);
       const activity = JSON.parse(await send('GET', '/v1/activity'));
       figures.show(activity, cluster, Date.now()); // The charts move on even if nothing else does.
+      speeds = activity.shards;
+      shards.show(cluster, speeds);
+      services.show(activity.services);
+      types.show(activity.types, activity.ackPhaseMillis);
       hottest.show(activity.hottest);
       return REFRESH_MILLIS;
     },
   };
 }
 
-function tiles({ commitsPerSecond, abortsPerSecond, conflictsPerSecond, running, answerToAckMillis: latency, silent }, shards) {
+function tiles({ commitsPerSecond, abortsPerSecond, conflictsPerSecond, running, answerToAckMillis: latency, types, silent }, shards) {
   const paused = shards.reduce((sum, shard) => sum + shard.paused, 0);
   const unpaused = Math.max(0, running - paused);
+  const { type, durationMillis: duration } = busiest(types) ?? {};
   const tile = (title, figure, remark, line) =>
     card(title, div('figure', silent.length < shards.length ? figure : '?', span('note', remark)), line.draw());
   return div('tiles',
     tile('Commits a second', count(commitsPerSecond), `${count(abortsPerSecond)} aborts`, series.commits.add(commitsPerSecond)),
-    tile('Answer to ack, p99', latency ? `${count(latency.p99)} ms` : '–', latency && `p50 ${count(latency.p50)} ms`,
+    tile('Start to end, p99', duration ? millis(duration.p99) : '–', duration && `${type}, p50 ${millis(duration.p50)}`,
+      series.duration.add(duration?.p99 ?? 0)),
+    tile('Answer to ack, p99', latency ? millis(latency.p99) : '–', latency && `p50 ${millis(latency.p50)}`,
       series.latency.add(latency?.p99 ?? 0)),
     tile('Running workflows, in all namespaces', count(unpaused),
-      [link('workflows', { state: 'running' }, 'list'), paused > 0 && [' and ', link('workflows', { state: 'paused' }, `${count(paused)} paused`)]],
+      [paused > 0 && `and ${count(paused)} paused. `, 'In this one: ', link('workflows', { state: 'running' }, 'running'),
+        paused > 0 && [', ', link('workflows', { state: 'paused' }, 'paused')]],
       series.running.add(unpaused)),
     tile('Conflicts a second', count(conflictsPerSecond), '', series.conflicts.add(conflictsPerSecond)));
 }
 
-function shardsCard({ shards, sequencer }) {
+function shardsCard({ shards, sequencer }, speeds) {
+  const speedOf = new Map(speeds.map((speed) => [speed.shard, speed]));
+  const p99 = (latency) => latency && millis(latency.p99);
   const row = (name, group) => [
     name,
     group.replicas.map((node) => replica(node, group)),
@@ -54,12 +68,17 @@ function shardsCard({ shards, sequencer }) {
     group.leader && group.running && Math.max(0, group.running - group.paused),
     group.leader && group.paused,
     group.leader && group.committing,
+    speedOf.has(name) && count(speedOf.get(name).commitsPerSecond),
+    p99(speedOf.get(name)?.answerToAckMillis),
+    p99(speedOf.get(name)?.decisionMillis),
+    speedOf.has(name) && millis(speedOf.get(name).laneLagMillis),
     outage(group) ? badge('down', outage(group)) : badge('up', 'serving'),
   ];
   return card('Shards',
-    table(['Shard', 'Replicas', 'Lag#', 'Running#', 'Paused#', 'Committing#', 'State'],
+    table(['Shard', 'Replicas', 'Lag#', 'Running#', 'Paused#', 'Committing#', 'Commits/s#', 'Ack#', 'Write#', 'Lane#', 'State'],
       [...shards.map((shard) => row(shard.id, shard)), row('sequencer', sequencer)]),
-    note('The leader is filled in. Lag is in log entries, for the replica that is furthest behind.'));
+    note('The leader is filled in. Lag is in log entries, for the replica that is furthest behind. Ack and Write are the p99 from '
+      + 'answer to ack and of logging a decision. Lane is how late the leader\'s thread runs.'));
 }
 
 /** A replica that has reported its lag is there, even if it waits. */
@@ -106,8 +125,13 @@ function hottestCard(hottest) {
   const href = ({ namespace, channel, key }) => (namespace
     ? inNamespace(namespace, address('tuples', { channel: channel.slice(namespace.length + 1), key }))
     : address('tuples', { channel, key }));
-  const rows = hottest.map((hot) =>
-    [h('a', { href: href(hot) }, `${hot.channel}/${hot.key}`), meter(hot.attemptsPerSecond), count(hot.attemptsPerSecond)]);
+  const rows = hottest.map((hot) => [
+    [h('a', { href: href(hot) }, `${hot.channel}/${hot.key}`), meter(hot.attemptsPerSecond)],
+    hot.shard,
+    count(hot.attemptsPerSecond),
+    count(hot.conflictsPerSecond),
+    millis(hot.prepareMillis),
+  ]);
   return card('Hottest channels',
-    rows.length > 0 ? table(['Channel', '', 'Changes/s#'], rows) : note('Nothing has changed in the last few seconds.'));
+    rows.length > 0 ? table(['Channel', 'Shard#', 'Changes/s#', 'Conflicts/s#', 'Prepare#'], rows) : note('Nothing has changed in the last few seconds.'));
 }

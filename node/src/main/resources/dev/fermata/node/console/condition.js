@@ -16,12 +16,22 @@ export async function watchCondition(element) {
   element.append(banners);
   for (let heard; ; await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS))) {
     if (document.hidden) continue;
-    const { cluster, failure } = await send('GET', '/v1/cluster', undefined, TIMEOUT_MILLIS)
-      .then((text) => ({ cluster: JSON.parse(text) })).catch((failure) => ({ failure }));
+    const { notices, failure } = await fetchNotices().then((notices) => ({ notices }), (failure) => ({ failure }));
     const trouble = failure && !failure.isFinal && failure.message;
-    if (cluster) heard = new Date().toISOString();
-    banners.show(trouble, trouble && heard, cluster ? noticesOf(cluster) : []);
+    if (notices) heard = new Date().toISOString();
+    banners.show(trouble, trouble && heard, notices ?? []);
     document.body.classList.toggle('stale', Boolean(trouble));
+  }
+}
+
+/** A namespace's token may not see the cluster, but is told of its mode. */
+async function fetchNotices() {
+  const fetched = async (path) => JSON.parse(await send('GET', path, undefined, TIMEOUT_MILLIS));
+  try {
+    return noticesOf(await fetched('/v1/cluster'));
+  } catch (failure) {
+    if (failure.status !== 403) throw failure;
+    return noticesOfMode(await fetched('/v1/namespace'));
   }
 }
 
@@ -31,12 +41,18 @@ export function outage({ leader, replicas, waiting }) {
   return 2 * Object.keys(waiting).length < replicas.length ? null : 'no majority';
 }
 
-function noticesOf({ id, readOnly, restoring, shards, sequencer }) {
-  if (!id) return ['This node has not joined a cluster yet.'];
-  const stopped = shards.filter(outage).length;
+function noticesOfMode({ readOnly, restoring }) {
   return [
     readOnly && 'The cluster is read-only, until "fermata read-only --undo".',
     restoring && 'The cluster is being restored.',
+  ].filter(Boolean);
+}
+
+function noticesOf({ id, shards, sequencer, ...mode }) {
+  if (!id) return ['This node has not joined a cluster yet.'];
+  const stopped = shards.filter(outage).length;
+  return [
+    ...noticesOfMode(mode),
     stopped > 0 && `${stopped} of ${shards.length} shards cannot serve. What needs them waits for a majority of their replicas.`,
     outage(sequencer) && 'The sequencer cannot serve. Commits and reads wait for a majority of its replicas.',
   ].filter(Boolean);

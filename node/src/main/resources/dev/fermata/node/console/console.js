@@ -54,6 +54,7 @@ function show() {
   trouble.hidden = waiting.hidden = true;
   signOut.hidden = !hasToken();
   main.replaceChildren(page.element);
+  main.querySelectorAll('form').forEach((edited) => edited.reset());
   scrollTo(0, page.scrolled ?? 0);
   keepFresh(current);
 }
@@ -95,7 +96,14 @@ function signIn(token) {
 function showAfresh() {
   visits.clear();
   show();
-  get('/v1/namespace').then(({ name }) => (namespace.textContent = name), () => (namespace.textContent = ''));
+  namespace.textContent = '';
+  showNamespace();
+}
+
+function showNamespace() {
+  get('/v1/namespace').then(
+    ({ name }) => (namespace.textContent = name),
+    (failure) => failure.isFinal || setTimeout(showNamespace, RETRY_MILLIS));
 }
 
 function askForToken() {

@@ -26,6 +26,12 @@ export const badge = (word, text = word) => span(`badge ${word}`, text);
 
 export const count = (value) => value.toLocaleString('en', { maximumFractionDigits: value < 100 ? 1 : 0 });
 
+export function millis(value) {
+  const [unit, size] = [['days', 86_400_000], ['h', 3_600_000], ['min', 60_000], ['s', 1000]]
+    .find(([name, least]) => value >= (name === 's' ? 1 : 2) * least) ?? ['ms', 1];
+  return `${count(value / size)} ${unit}`;
+}
+
 export function address(page, parameters) {
   const given = Object.entries(parameters).filter(([, value]) => value);
   return `#/${page}?${new URLSearchParams(given)}`;
@@ -39,10 +45,10 @@ export const agreed = (question) => confirm(`${question}\n\nNamespace: ${documen
 export const link = (page, parameters, ...children) => h('a', { href: address(page, parameters) }, ...children);
 
 /** A link to a channel's tuples, which may be in another namespace than the page. */
-export function tuplesLink({ namespace, channel, key }) {
+export function tuplesLink({ namespace, channel, key }, text) {
   const isOwn = !namespace || namespace === document.querySelector('#namespace').textContent;
   const href = address('tuples', { channel, key });
-  return h('a', { href: isOwn ? href : inNamespace(namespace, href) }, `${isOwn ? '' : `${namespace}/`}${channel}/${key}`);
+  return h('a', { href: isOwn ? href : inNamespace(namespace, href) }, text ?? `${isOwn ? '' : `${namespace}/`}${channel}/${key}`);
 }
 
 /** A heading that ends in # is over numbers. A row is a list of cells, or an element. */
@@ -67,7 +73,14 @@ export function form(submitted, ...children) {
   return h('form', { onsubmit }, ...children);
 }
 
-/** A form whose fields are the parameters of a page. The same ones again give a fresh page. */
+/** Says when a list was read, since it does not refresh itself. */
+export const asOf = (iso, ...more) => h('p', { className: 'note' }, ...more, 'Read at ', time(iso), '. ',
+  button('inline', 'Read again', () => dispatchEvent(new Event('reopen'))));
+
+/**
+ * A form whose fields are the parameters of a page. The same ones again give a fresh page. Give the fields those as
+ * their defaults, to which they are reset whenever the page is shown.
+ */
 export function filterForm(page, ...children) {
   return form((given) => {
     if (location.hash === address(page, given)) dispatchEvent(new Event('reopen'));

@@ -696,10 +696,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, types]
+                required: [name, types, readOnly, restoring]
                 properties:
                   name: { type: string }
                   types: { type: array, items: { type: string } }
+                  readOnly: { type: boolean, description: The cluster is read-only. }
+                  restoring: { type: boolean, description: The cluster is being restored. }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/grants:

@@ -1,9 +1,10 @@
 // What an operator can do to one workflow.
 
-import { ask, change, parse, send } from './api.js';
+import { ask, change, get, parse, send } from './api.js';
 import { agreed, button, code, div, field, fill, form, h, warning } from './dom.js';
 
-export function repairs(id, refresh) {
+/** `tell` shows a remark on the page. */
+export function repairs(id, refresh, tell) {
   const path = (route, query = {}) => `/v1/${route}/${encodeURIComponent(id)}?${new URLSearchParams(query)}`;
 
   /** `remark` gives what must be said about the answer, if it did not go as the operator meant. */
@@ -15,11 +16,18 @@ export function repairs(id, refresh) {
     })
     .catch((failure) => alert(failure.message));
 
+  /** A workflow whose failure remains is paused again at once, and its page would look as if nothing had happened. */
+  function watchResumed() {
+    tell('');
+    get(path('workflows', { wait: '1s' })).then(({ paused }) => paused && paused.reason !== 'operator'
+      && tell(`It was resumed at ${new Date().toLocaleTimeString()}, and was paused again as ${paused.reason}.`), () => {});
+  }
+
   return {
     cancel: () => agreed(`Cancel ${id}? Nothing that it has staged will take effect.`)
       && act(ask('DELETE', path('workflows')), ({ state, reason }) => reason !== 'cancelled' && `Too late: ${id} had ${state} already.`),
     pause: () => act(change('PUT', path('admin/pauses')), ({ paused }) => !paused && `Too late: ${id} has ended or is committing.`),
-    resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason }))),
+    resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason })).then(watchResumed)),
     accept: () => agreed(`Let ${id} commit with the changed values? The replies that it has had then count for those.`)
       && act(change('DELETE', path('admin/pauses', { reason: 'conflict', accept: true }))),
     waive: () => agreed(`Let ${id} go on as its pause describes for a waiver? Deeds that it has sent stay done, so settle them with their services.`)

@@ -1,18 +1,19 @@
 // Committed tuples, page after page from one snapshot.
 
 import { Refusal, ask, parse } from './api.js';
-import { button, card, code, div, field, fill, filterForm, h, link, note, table } from './dom.js';
+import { asOf, button, card, code, div, field, fill, filterForm, h, link, note, table } from './dom.js';
 
 const ROWS = 100;
 const MOST_ROWS_A_PAGE = 10_000;
 
-export function tuplesPage({ channel = '', key = '', match = '' }) {
+export function tuplesPage({ channel = '', key = '', match = '', order = '' }) {
   const results = div('view', channel ? null : note('Name a channel, or follow a link from the hottest channels or from a workflow.'));
   let rows = [];
+  let readAt;
 
   /** Reads on until there are so many rows. Without a cursor it begins a new snapshot. */
   async function read(after, goal, remark = '') {
-    const query = { channel, key: key || null, match: fieldsOf(match) };
+    const query = { channel, key: key || null, match: fieldsOf(match), order: order.trim() || null };
     const found = after ? [...rows] : [];
     let page = { next: after };
     do {
@@ -21,10 +22,11 @@ export function tuplesPage({ channel = '', key = '', match = '' }) {
       found.push(...page.results[0]);
     } while (page.next && found.length < goal);
     rows = found;
+    readAt = after ? readAt : new Date().toISOString();
     fill(results,
       rows.length > 0 ? table(['Key', 'Count#', 'Tuple'], rows.flatMap(cells)) : note('No tuple matches.'),
       page.next && button('plain', 'More', ({ target }) => more(target, page.next)),
-      note(`${remark}As of position ${page.position}.`));
+      asOf(readAt, `${remark}As of position ${page.position}. `));
   }
 
   function more(target, after) {
@@ -43,9 +45,10 @@ export function tuplesPage({ channel = '', key = '', match = '' }) {
   return {
     element: card('Tuples',
       filterForm('tuples',
-        field('Channel', h('input', { name: 'channel', value: channel, required: true, placeholder: 'stock' })),
-        field('Key', h('input', { name: 'key', value: key, placeholder: 'every key' })),
-        field('Fields that must be equal', h('input', { name: 'match', value: match, size: 36, placeholder: '{"order": "po-17"}' })),
+        field('Channel', h('input', { name: 'channel', defaultValue: channel, required: true, placeholder: 'stock' })),
+        field('Key', h('input', { name: 'key', defaultValue: key, placeholder: 'every key' })),
+        field('Fields that must be equal', h('input', { name: 'match', defaultValue: match, size: 36, placeholder: '{"order": "po-17"}' })),
+        field('Order by', h('input', { name: 'order', defaultValue: order, placeholder: '-placed' })),
         h('button', {}, 'Read')),
       results),
     refresh: async () => channel && read(null, Math.max(ROWS, rows.length)),

@@ -2,7 +2,8 @@
 
 import { get } from './api.js';
 import { callTable } from './calls.js';
-import { badge, button, card, code, count, div, h, note, span, table, time, tuplesLink, view, warning } from './dom.js';
+import { badge, button, card, code, count, div, fill, h, millis, note, span, table, time, tuplesLink, view, warning } from './dom.js';
+import { mailboxes } from './messages.js';
 import { repairs } from './repairs.js';
 import { labelLinks } from './workflows.js';
 
@@ -13,9 +14,12 @@ const MOST_INDENTS = 6;
 const MOST_CALLS = 250;
 
 export function workflowPage({ id = '' }) {
-  const repair = repairs(id, refresh);
-  const element = view((workflow) => [
+  const remark = h('div', { className: 'view', role: 'status' });
+  const repair = repairs(id, refresh, (text) => fill(remark, text ? warning(text) : null));
+  const mail = mailboxes(id, refresh);
+  const parts = view((workflow) => [
     summary(workflow, repair),
+    mail.draw(workflow),
     json('Progress', workflow.progress),
     calls(workflow, refresh, repair),
     messages(workflow),
@@ -24,20 +28,23 @@ export function workflowPage({ id = '' }) {
 
   async function refresh() {
     const workflow = await get(`/v1/inspections/${encodeURIComponent(id)}`);
-    element.show(workflow);
+    parts.show(workflow, await mail.load(workflow));
+    if (workflow.state !== 'running') fill(remark);
     return workflow.state === 'running' || workflow.afterCommit ? REFRESH_MILLIS : 0;
   }
 
-  return { element, refresh };
+  return { element: div('view', remark, parts), refresh };
 }
 
 const json = (title, value) => value != null && card(title, h('pre', {}, JSON.stringify(value, null, 2)));
 
 function summary(workflow, repair) {
   const { paused, starving, malformed, failedBranches: failed } = workflow;
+  const last = workflow.state !== 'running' && workflow.portrait?.until === workflow.events && workflow.portrait.journal.at(-1)?.time;
   const facts = {
     Type: workflow.type,
     Started: new Date(workflow.started).toLocaleString(),
+    'Last step': last ? `${new Date(last).toLocaleString()}, after ${millis(Math.max(0, Date.parse(last) - Date.parse(workflow.started)))}` : null,
     Worker: workflow.worker,
     Events: workflow.events,
     Resumes: workflow.resumes,
@@ -111,7 +118,8 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
   const entriesOf = Map.groupBy(entries, ({ branch }) => branch);
   const rows = inTreeOrder(branches).map(([branch, depth]) => {
     const waits = branch.state === 'waiting';
-    const state = waits && !isRunning ? 'stopped' : branch.state;
+    const isAnswered = branch.waitingFor?.verb === 'call' && !branch.waitingFor.call;
+    const state = waits && !isRunning ? 'stopped' : isAnswered ? 'answered' : branch.state;
     const own = entriesOf.get(branch.number) ?? [];
     const right = state === 'waiting' ? 0 : `calc(100% - ${percent(branch.until)})`;
     const need = branch.waitingFor ?? own.at(-1)?.need;
@@ -122,7 +130,8 @@ function timeline({ branches, forked, from, until, journal: entries }, isRunning
         own.map(({ event, need: { verb, subject } }) =>
           h('i', { title: `${event}: ${verb} ${subject}`, style: { left: percent(event + 1) } }))),
       badge(state),
-      need && span(waits ? 'need' : 'note', waits || !isRunning ? '' : 'after ', describe(need)),
+      need && span(waits ? 'need' : 'note', waits || !isRunning ? '' : 'after ', describe(need),
+        state === 'answered' && div('note', 'It has its answer, and goes on when the workflow runs.')),
       isRunning && need?.deadline && time(need.deadline),
       need && span(waits ? 'line' : 'note', code(need.at)),
       isRunning && need?.call && div('actions', button('plain', 'Answer', () => repair.answer(need))),
@@ -145,7 +154,8 @@ function inTreeOrder(branches) {
 }
 
 function describe({ verb, subject, request }) {
-  return h('span', { title: request ?? '' }, verb === 'match' ? subject : `${verb} ${subject}`);
+  const what = verb === 'sleep' ? millis(parseInt(subject, 10)) : subject;
+  return h('span', { title: request ?? '' }, verb === 'match' ? what : `${verb} ${what}`);
 }
 
 function journal({ journal: entries, omitted }, incidents) {
@@ -183,12 +193,12 @@ function effects({ staged, claims, omitted }, state) {
 }
 
 function reservations({ reservations: all = [], journal: entries }) {
-  const rows = all.map(({ tuple, count: copies, event, millis, ...place }) => {
+  const rows = all.map(({ tuple, count: copies, event, millis: lasts, ...place }) => {
     const granted = entries.find((entry) => entry.event === event)?.time;
     return [
       JSON.stringify(copies),
       [tuplesLink(place), div('note', code(tuple))],
-      granted ? time(new Date(Date.parse(granted) + millis).toISOString()) : `${count(millis / 1000)} s after event ${event}`,
+      granted ? time(new Date(Date.parse(granted) + lasts).toISOString()) : `${millis(lasts)} after event ${event}`,
     ];
   });
   return rows.length > 0 && card('Reservations', table(['Copies#', 'Channel and tuple', 'Until about'], rows));

@@ -1,7 +1,7 @@
-// Workflows, newest first, by state, labels, type, reason, age and the beginning of their ids.
+// Workflows, newest first or in the order of a label, by state, labels, type, reason, age and the beginning of their ids.
 
 import { get } from './api.js';
-import { badge, button, card, code, div, field, fill, filterForm, h, link, note, silence, span, table, view } from './dom.js';
+import { asOf, badge, button, card, code, count, div, field, fill, filterForm, h, link, note, silence, span, table, view } from './dom.js';
 
 const STATES = ['running', 'paused', 'committed', 'aborted'];
 const AGE_MINUTES = { '5 minutes': 5, '1 hour': 60, '1 day': 24 * 60, '1 week': 7 * 24 * 60 };
@@ -15,8 +15,9 @@ const MOST_PAGES_A_CLICK = 20;
 
 export function workflowsPage(filter) {
   const types = h('select', { name: 'type' });
-  const results = view(({ rows, silent, after }) => [
+  const results = view(({ rows, silent, after, total, readAt }) => [
     silence(silent),
+    asOf(readAt, total !== undefined && `${count(total)} in all. `),
     rows.length > 0
       ? table(['Id', 'Type', 'State', 'Labels and progress', 'Started', 'Program', 'Worker', 'Events#', 'Resumes#', 'Rewinds#'], rows.map(row))
       : note(after === null && silent.length === 0 ? 'There are none.' : 'None so far.'),
@@ -29,16 +30,17 @@ export function workflowsPage(filter) {
   /** Reads on from an earlier result until there are so many rows. */
   async function read(from, goal) {
     const [rows, silent] = [[...from.rows], new Set(from.silent)];
-    let { after } = from;
+    let { after, total, readAt = new Date().toISOString() } = from;
     for (let pages = 0; pages < MOST_PAGES_A_CLICK && after !== null && rows.length < goal; pages++) {
       const limit = Math.min(goal - rows.length, MOST_ROWS_A_PAGE);
       const page = await get(`/v1/workflows?${query}&${new URLSearchParams({ after, limit, partial: true })}`);
       rows.push(...page.workflows);
       page.silent.forEach((shard) => silent.add(shard));
       after = page.next;
+      total = page.count;
       if (page.silent.length > 0) break; // Each further page would wait for them again.
     }
-    shown = { rows, silent: [...silent], after };
+    shown = { rows, silent: [...silent], after, total, readAt };
     results.show(shown);
   }
 
@@ -54,11 +56,12 @@ export function workflowsPage(filter) {
       filterForm('workflows',
         field('State', h('select', { name: 'state' }, options(STATES, filter.state))),
         labelsOf(filter).concat('').map((value, index) =>
-          field('Label', h('input', { name: `label${index || ''}`, value, placeholder: 'approver=dana' }))),
+          field('Label', h('input', { name: `label${index || ''}`, defaultValue: value, placeholder: 'approver=dana' }))),
         field('Type', types),
-        field('Reason', h('input', { name: 'reason', value: filter.reason ?? '' })),
+        field('Reason', h('input', { name: 'reason', defaultValue: filter.reason ?? '' })),
         field('Started within', h('select', { name: 'within' }, options(Object.keys(AGE_MINUTES), filter.within))),
-        field('Id begins with', h('input', { name: 'prefix', value: filter.prefix ?? '' })),
+        field('Id begins with', h('input', { name: 'prefix', defaultValue: filter.prefix ?? '' })),
+        field('Sort by label', h('input', { name: 'sort', defaultValue: filter.sort ?? '', placeholder: 'due, or -due', size: 12 })),
         h('button', {}, 'Show')),
       results),
     async refresh() {
@@ -73,7 +76,7 @@ export function workflowsPage(filter) {
 const labelsOf = (filter) => Object.keys(filter).filter((name) => name.startsWith('label')).map((name) => filter[name]);
 
 function toQuery(filter) {
-  const { state, within, type = '', reason = '', program = '', prefix = '' } = filter;
+  const { state, within, type = '', reason = '', program = '', prefix = '', sort = '' } = filter;
   const minutes = AGE_MINUTES[within];
   const query = new URLSearchParams({
     type,
@@ -81,6 +84,7 @@ function toQuery(filter) {
     program,
     prefix: prefix.trim(),
     ...(state === 'paused' ? { paused: true } : state && { state }),
+    ...(sort && { order: sort.replace(/^-?/, '$&label.') }),
     ...(minutes && { since: new Date(Date.now() - minutes * 60_000).toISOString() }),
   });
   labelsOf(filter).forEach((label) => query.append('label', label));
@@ -94,7 +98,7 @@ export function labelLinks(labels, state) {
 }
 
 function options(values, chosen) {
-  return ['', ...values].map((value) => h('option', { value, selected: value === chosen }, value || 'any'));
+  return ['', ...values].map((value) => h('option', { value, defaultSelected: value === chosen }, value || 'any'));
 }
 
 function row(status) {

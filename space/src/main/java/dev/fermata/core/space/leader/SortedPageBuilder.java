@@ -28,6 +28,7 @@ final class SortedPageBuilder {
   private final Runnable wantsIndex;
   private final Ordering ordering;
   private final RowId from;
+  private final int maxRows;
   private final PageBuilder indexed;
   private final NavigableMap<RowId, Row> first = new TreeMap<>();
   private @Nullable PageBuilder scan;
@@ -47,6 +48,9 @@ final class SortedPageBuilder {
     this.ordering = requireNonNull(Ordering.of(read.getQuery().getPattern()));
     this.indexed = new PageBuilder(space, read, budgets, decisions);
     this.from = indexed.from();
+    // A merge asks for a share of its page, and would make this scan again for the rest.
+    this.maxRows =
+        Math.max(read.getLimit(), read.getQuery().getEveryKey() ? budgets.sliceTuples() : 1);
   }
 
   /** See {@link PageBuilder#advance}. */
@@ -84,7 +88,7 @@ final class SortedPageBuilder {
     }
     first.put(id, row);
     bytes += row.getSerializedSize();
-    while (first.size() > 1 && (first.size() > read.getLimit() || bytes > budgets.sliceBytes())) {
+    while (first.size() > 1 && (first.size() > maxRows || bytes > budgets.sliceBytes())) {
       var last = first.pollLastEntry();
       bytes -= last.getValue().getSerializedSize();
       end = last.getKey();
