@@ -96,15 +96,14 @@ public final class Ordering {
     return key == null ? NO_VALUE : bytesOf(key);
   }
 
-  /** Whether the tuple lies within the bound. It must have all its fields. */
-  boolean isWithinBound(Json tuple) {
+  boolean isWithinBound(ByteString tuple, Json parsed) {
     var bound = sort.getSort();
     if (bound.getLastValue().isEmpty()) {
       return true;
     }
-    int order = BYTES.compare(valueIn(tuple), bound.getLastValue());
+    int order = BYTES.compare(valueIn(parsed), bound.getLastValue());
     return order == 0
-        ? BYTES.compare(TupleName.ofTuple(tuple.withScale()).bytes(), bound.getLastName()) <= 0
+        ? BYTES.compare(TupleName.ofTuple(tuple).bytes(), bound.getLastName()) <= 0
         : order < 0;
   }
 

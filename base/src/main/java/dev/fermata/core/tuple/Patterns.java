@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +86,13 @@ public final class Patterns {
     var conditions = conditions(pattern);
     var names = new HashSet<String>();
     for (var condition : pattern.getConditionsList()) {
-      // A sort's bound tells tuples with equal values apart by all their fields.
-      if (condition.getPathCount() == 0 || !condition.getSort().getLastValue().isEmpty()) {
-        return tuple -> conditions.test(Json.parse(tuple));
+      if (condition.getPathCount() == 0) {
+        return tuple -> conditions.test(tuple, Json.parse(tuple));
       }
       names.add(condition.getPath(0));
     }
     var distinct = List.copyOf(names);
-    return tuple -> conditions.test(Json.parseOnly(tuple, distinct));
+    return tuple -> conditions.test(tuple, Json.parseOnly(tuple, distinct));
   }
 
   /** Throws an {@link IllegalArgumentException} if a condition is malformed. */
@@ -109,11 +109,15 @@ public final class Patterns {
   }
 
   /**
-   * Whether a tuple that is parsed already meets all of a pattern's conditions. A condition is
-   * parsed only once a tuple has met those before it.
+   * Whether a tuple, given with its parsed form, meets all of a pattern's conditions. A condition
+   * is parsed only once a tuple has met those before it.
    */
-  public static Predicate<Json> conditions(Pattern pattern) {
-    return allOf(pattern.getConditionsList());
+  public static BiPredicate<ByteString, Json> conditions(Pattern pattern) {
+    var all = allOf(pattern.getConditionsList());
+    var ordering = Ordering.of(pattern);
+    return ordering == null
+        ? (_, parsed) -> all.test(parsed)
+        : (tuple, parsed) -> all.test(parsed) && ordering.isWithinBound(tuple, parsed);
   }
 
   private static Predicate<Json> allOf(List<Condition> conditions) {
@@ -147,9 +151,8 @@ public final class Patterns {
   /** A tuple that lacks the field meets no condition on it, not even that it be null. */
   private static Predicate<Json> test(Condition condition) {
     if (condition.hasSort()) {
-      var ordering = new Ordering(condition);
-      ordering.check();
-      return ordering::isWithinBound;
+      new Ordering(condition).check();
+      return _ -> true;
     }
     Predicate<Json> accepts =
         switch (condition.getTestCase()) {

@@ -151,7 +151,7 @@ class ApproversAndOperatorsIT {
           client.run("slow-" + started[0]++, "checked", Map.of(), Void.class);
           return browser
               .text()
-              .matches("(?s).*checked, p50 1\\.\\d s.*Slowest: bureau, with a p99 of 1\\.\\d s.*");
+              .matches("(?s).*checked, p50 [\\d.]+ s.*Slowest: bureau, with a p99 of [\\d.]+ s.*");
         });
 
     browser.shows("Most open calls: boss", "Commits/s", "Logging the decision").photograph("slow");

@@ -148,7 +148,7 @@ public final class ChannelPart {
       return _ -> true;
     }
     var conditions = Patterns.conditions(pattern);
-    return change -> conditions.test(change.parsed());
+    return change -> conditions.test(change.tuple(), change.parsed());
   }
 
   private boolean threatens(ChannelPart other) {

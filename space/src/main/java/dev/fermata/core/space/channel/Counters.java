@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.StoredCounter;
@@ -10,7 +11,7 @@ import dev.fermata.core.tuple.Patterns;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class Counters {
    * coveredBelow}.
    */
   static final class Counter {
-    private final Predicate<Json> matches;
+    private final BiPredicate<ByteString, Json> matches;
     private final int bytes;
     long coveredBelow;
     final MultisetHash sum;
@@ -88,7 +89,7 @@ public final class Counters {
       }
       if (counter.bytes > 0) { // The counter of all tuples need not parse them.
         tuple = tuple == null ? Json.parse(stored.getTuple()) : tuple;
-        if (!counter.matches.test(tuple)) {
+        if (!counter.matches.test(stored.getTuple(), tuple)) {
           continue;
         }
       }
