@@ -1,0 +1,70 @@
+# Ordered reads
+
+## The problem
+
+A trial read the newest 50 orders of a buyer with 50,000 in 2.6 s, since its client had to read all and sort them. A look-up by a supplier's reference took 1 s at 200,000 orders.
+The aim was a page of 50 in under 10 ms at a million orders, from one snapshot, at no cost to channels that nobody reads in order.
+
+## The design
+
+An order is the last condition of a pattern (`Sort`). So reads, finds, claims, watches, counters and cursors carry it without a new request. `Ordering` turns a value into bytes that sort as it does.
+A row's place is those bytes, its key and its tuple's name. That place means the same on every shard, so it is the cursor, and a split needs no rule of its own.
+
+`SortedIndex` is a compound index: a hash of the fields that are compared for equality, and then the place. It is built through the log in slices, like [the older indexes](indexes-on-demand.md), for one channel or for all keys of a name.
+Without a sort its entries are by key and name, which is the order of a plain read of every key. So a look-up keeps its old cursor, and may change from the scan to the index between two pages.
+
+## The options
+
+Only the chosen ones were built. The others were ruled out on paper, and have no figures.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| The index | A new one, with exact values | `FieldIndex` rounds numbers to doubles, cuts strings at 128 bytes, and breaks ties by age. An age changes when a tuple is taken and put again, so a snapshot's pages would repeat it. |
+| Descending | An index of its own, with inverted bytes | A backward scan would serve both directions with one index. But seven classes implement `Store`, with overlays and skipped runs of tombstones, and most lists are read one way. |
+| Who asks for an index | The first read that has to scan | `indexedBy` in the program: a client could not ask, and every purchase would pay from the deploy on. |
+| The scope for one key | That channel | One index for the name, with the key first: one buyer's page would make all orders pay. |
+| Until it is built | Scan, and keep the best rows | Waiting: a build takes 9 to 10 s for 300,000 tuples, which is the request's timeout. The scan answers in 4. It is also what serves a read when all places are in use. |
+| Times, for clients | A time with an offset compares as its text in UTC, with nine decimals | Plain text puts `12:00:00.5Z` before `12:00:00Z`. Times as a kind of their own would make the bound `"2027-01-01"` match nothing, silently. |
+| A workflow's claim | Its tuples, and at most so many up to the last one's place | The whole pattern: each new order would rewind every reader of the oldest. A bound on the value alone: it would have to read all ties, such as every order of one status. |
+| An inbox | Read the whole list on the asked node, and keep the best | An index by label value would be paid by every label that any purchase sets. A count needs the whole list anyway. Sorting on each shard would need the split's filter inside the home. |
+
+A workflow's read is journaled as a `readAll` is, with picks and one ceiling. So reviews, dates of replies and malformed tuples needed no new rule. `ReadFirstTest` has a verdict that arrives by an ordered read, and must pause the workflow.
+
+## Figures
+
+[ordered.py](experiments/space/ordered.py), on three nodes with 9 shards on 12 cores of a quiet machine, at a million orders. Three runs, with `vcpu_wait_s` of 0.26, 0.14 and 0.52. The client is Python, on other cores, and its time is included.
+
+| Read | p50, ms | p99, ms | Longest, ms | First, s | Quick after, s |
+| --- | --- | --- | --- | --- | --- |
+| A buyer of 300,092 | 3.1, 3.6, 3.8 | 9.3, 8.0, 9.3 | 10.6, 12.8, 12.4 | 4.1, 3.7, 3.6 | 10.2, 8.7, 9.2 |
+| Its open ones | 3.3, 2.7, 3.2 | 8.0, 5.9, 6.5 | 15.2, 8.4, 8.4 | 1.3, 1.5, 1.5 | 6.0, 6.1, 6.5 |
+| A buyer of 1,492 | 3.6, 2.7, 3.3 | 7.5, 6.4, 7.4 | 9.5, 9.2, 9.3 | 0.17, 0.15, 0.19 | 0.8, 0.7, 0.8 |
+| All buyers | 4.7, 4.4, 5.2 | 7.8, 6.8, 8.6 | 11.8, 9.3, 13.3 | 8.8, 9.9, 9.5 | 13.2, 14.5, 13.9 |
+| By reference | 1.7, 1.6, 1.6 | 3.5, 4.0, 4.7 | 9.1, 6.4, 6.9 | 3.9, 4.1, 4.1 | 4.0, 4.1, 4.1 |
+
+A put in a batch of 2,000 took 46, 38 and 39 µs with no index, 38, 32 and 36 with indexes on other keys, and 39, 34 and 41 with two across keys. So that measure cannot see an index's cost. `OrderedReadsTest` counts the store's work instead.
+Pages were not timed beside a load of purchases.
+
+The worst gap was the first read of all buyers, just under the timeout. The merge asked each shard for 16 rows and then for the rest, and each request was a whole scan. A shard that scans now gives a slice of rows, whatever it was asked for.
+A time in UTC is now padded, and not parsed. Both changes came after the runs above.
+
+[inbox.py](experiments/space/inbox.py), on one node with three shared cores, one run: a sorted and counted page took 8 ms for an inbox of 100, 23 for 1,000 and 137 for 10,000 (medians; the longest were 27, 39 and 304).
+
+## Wrong guesses
+
+- **The bound of a claim first had the channel's key in it.** A counter's pattern has no channel, so a counter that was built from the index lacked the last row, and had room for one phantom. That takes a claim on more rows than a slice.
+  The unit tests passed. The simulation, whose slices are tiny, committed a wrong shortlist in seed 5 of its first run. The bound is now a value and a name.
+- **A tie was first broken by writing the parsed tuple again.** That is right only while every stored tuple is written back byte for byte, which nothing checks. The test of a pattern now gets the stored bytes.
+
+## How it is checked
+
+`AuctionLoad` takes part in a quarter of the seeds. Clients and workflows read bids in order while those are put, awarded and expired, half of the time in a namespace. `BidHistory` judges each answer against the change feed at its position.
+After a restore, ordered reads are compared with a plain read. The planted bugs `ordered-read-allows-phantoms` and `merge-passes-an-unread-row` were caught by seeds 1 and 3.
+By hand, 60,000 orders that 804cb734 had stored were read in all these ways, and again after a split from 4 to 7 shards.
+
+## Still open
+
+- A workflow cannot read across keys. Its claim would need a hold on a name in every shard.
+- An index that nobody uses stays until its place is wanted, and one across keys costs each put a write until then.
+- An order has one field. A range on another field is only a filter.
+- An inbox's page costs what the inbox holds.
