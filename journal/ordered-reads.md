@@ -20,7 +20,7 @@ Only the chosen ones were built. The others were ruled out on paper, and have no
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
 | The index | A new one, with exact values | `FieldIndex` rounds numbers to doubles, cuts strings at 128 bytes, and breaks ties by age. An age changes when a tuple is taken and put again, so a snapshot's pages would repeat it. |
-| Descending | An index of its own, with inverted bytes | A backward scan would serve both directions with one index. But seven classes implement `Store`, with overlays and skipped runs of tombstones, and most lists are read one way. |
+| Descending | An index of its own, with inverted bytes | A backward scan would serve both directions with one index. But every `Store` would need one, with its overlays and skipped runs of tombstones, and most lists are read one way. |
 | Who asks for an index | The first read that has to scan | `indexedBy` in the program: a client could not ask, and every purchase would pay from the deploy on. |
 | The scope for one key | That channel | One index for the name, with the key first: one buyer's page would make all orders pay. |
 | Until it is built | Scan, and keep the best rows | Waiting: a build takes 9 to 10 s for 300,000 tuples, which is the request's timeout. The scan answers in 4. It is also what serves a read when all places are in use. |
