@@ -177,6 +177,6 @@ class ConsoleInTroubleIT {
     var points = "return document.querySelector('polyline')?.points.length > 2";
     Await.require("the charts to move", () -> browser.script(points).equals(true));
 
-    assertThat(browser.script("return document.activeElement.textContent")).isEqualTo("list");
+    assertThat(browser.script("return document.activeElement.textContent")).isEqualTo("running");
   }
 }
