@@ -21,7 +21,7 @@ export function clusterPage() {
   const types = view(typesCard);
   let speeds = [];
   return {
-    element: div('view', figures, div('columns', div('view', obstacles, services, shards), div('view', types, hottest, nodes))),
+    element: div('view', figures, obstacles, div('columns', div('view', services, nodes), div('view', types, hottest)), shards),
     async refresh() {
       const cluster = await get('/v1/cluster');
       obstacles.show(cluster);
