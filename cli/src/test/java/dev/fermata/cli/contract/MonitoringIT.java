@@ -53,6 +53,7 @@ class MonitoringIT {
     rig.http.put("/v1/workflows/charted", Rig.purchase("charted")).is(202);
     rig.http.post(rig.services.approvalPath("charted"), "{'ref': 'boss', 'approved': true}");
     rig.http.ending("charted");
+    rig.http.get("/v1/activity").is(200); // Leaders record their times in batches, or when asked.
     var used =
         Pattern.compile("\\b(fermata|jvm|process)_\\w+")
             .matcher(Files.readString(ALERTS) + Files.readString(DASHBOARD))

@@ -187,8 +187,8 @@ final class ShardLeader implements Server {
     admission.close();
     term.end();
     ticker.cancel();
-    shard.settings.monitor().deposed(shard.number);
     home.close();
+    shard.settings.monitor().deposed(shard.number);
     space.close();
     shard.cuts = null;
     cuts.close();

@@ -22,6 +22,7 @@ import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Setbacks;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,8 @@ final class HomeMetrics implements LeaderTask {
 
   /** How the ids of the transactions begin by which triggers keep their own state. */
   private static final String BOOKKEEPING = Limits.TRIGGER_CHANNELS + "#";
+
+  private static final int MAX_UNRECORDED = 512;
 
   /** An attempt that this leader has begun, and whose decision the log has yet to apply. */
   private static final class OpenAttempt {
@@ -63,6 +66,8 @@ final class HomeMetrics implements LeaderTask {
 
   /** The attempt that the command which is being applied has committed. */
   private @Nullable OpenAttempt committed;
+
+  private final List<Runnable> unrecorded = new ArrayList<>();
 
   private MetricsWindow earlier;
   private MetricsWindow current;
@@ -89,8 +94,24 @@ final class HomeMetrics implements LeaderTask {
   }
 
   void called(String service, long millis, boolean failed) {
-    current.called(service, millis, failed);
-    monitor.called(service, millis);
+    later(
+        () -> {
+          current.called(service, millis, failed);
+          monitor.called(service, millis);
+        });
+  }
+
+  /** A workflow has many such figures, and a histogram is far cheaper while it is in the cache. */
+  private void later(Runnable recording) {
+    unrecorded.add(recording);
+    if (unrecorded.size() == MAX_UNRECORDED) {
+      recordAll();
+    }
+  }
+
+  private void recordAll() {
+    unrecorded.forEach(Runnable::run);
+    unrecorded.clear();
   }
 
   /** Its prepares have just been sent. */
@@ -126,7 +147,7 @@ final class HomeMetrics implements LeaderTask {
     dropped(attempt.getId());
     long writeMillis = loop.millis() - open.decidedAt;
     current.writes.add(writeMillis);
-    monitor.decided(shard, writeMillis);
+    later(() -> monitor.decided(shard, writeMillis));
     if (!isBookkeeping(open.append.getWorkflow())) {
       open.append.getPartsList().forEach(part -> countChannels(open, part));
     }
@@ -144,7 +165,8 @@ final class HomeMetrics implements LeaderTask {
     for (var delta : part.getDeltasList()) {
       if (counted.add(delta.getChannel())) {
         current.attempted(delta.getChannel(), millis, refused);
-        monitor.prepared(delta.getChannel().getName(), millis, refused);
+        var name = delta.getChannel().getName();
+        later(() -> monitor.prepared(name, millis, refused));
       }
     }
   }
@@ -265,7 +287,13 @@ final class HomeMetrics implements LeaderTask {
   public void onChange(WorkflowState workflow) {}
 
   @Override
+  public void close() {
+    recordAll();
+  }
+
+  @Override
   public void tick() {
+    recordAll();
     if (loop.millis() - current.since >= WorkflowTimings.METRICS_WINDOW_MILLIS) {
       earlier = current;
       current = new MetricsWindow(loop.millis());
@@ -273,6 +301,7 @@ final class HomeMetrics implements LeaderTask {
   }
 
   Pulse pulse(long running, List<ServiceCensus> services) {
+    recordAll();
     return MetricsWindow.sumOf(List.of(earlier, current))
         .setSpanMillis(loop.millis() - earlier.since)
         .setRunning(running)
