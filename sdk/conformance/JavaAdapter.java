@@ -1,6 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Is;
 import dev.fermata.api.Mailbox;
 import dev.fermata.client.AttemptFailedException;
 import dev.fermata.client.Client;
