@@ -104,6 +104,7 @@ def test_a_lost_response_is_repeated_with_the_same_bytes(client, id, proxies):
     assert [row["count"] for row in client.do("read", name=put["channel"])] == [1]
 
 
+@pytest.mark.parametrize("client", ["typescript", "python"], indirect=True)
 def test_a_frozen_node_is_left_before_the_request_times_out(client, id, proxies):
     proxies.freeze_next("PUT", WORKFLOWS)
     client.do("start", id=id, name="echo", value=VALUE)

@@ -11,6 +11,7 @@ import dev.fermata.core.home.leader.HomeLeader;
 import dev.fermata.core.home.scheduling.StartGate;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Server;
+import dev.fermata.core.schema.CallPoll;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Party;
@@ -77,6 +78,7 @@ final class ShardAdmission implements Server {
                 : scheduler.tenant(Namespace.of(id), Party.CLIENTS);
         queueRefusable(tenant, Priority.ANSWER, flow, request, reply);
       }
+      case POLL -> queuePoll(home.getPoll(), request, reply);
       case START -> queueStart(home.getStart(), request, reply);
       case CHILD ->
           queue(
@@ -87,6 +89,37 @@ final class ShardAdmission implements Server {
               reply);
       default -> leader.serve(request, reply);
     }
+  }
+
+  /**
+   * A pulled service's poll waits behind its namespace's answers, in both of their queues. So a
+   * busy home records answers before it offers more calls, however many the workers claim. A home
+   * has one poll of each service at a time, which holds no permit while it waits for calls.
+   */
+  private void queuePoll(CallPoll poll, Request request, Consumer<Response> reply) {
+    if (poll.getWanted() == 0) {
+      leader.serve(request, reply);
+      return;
+    }
+    var namespace = Namespace.of(poll.getService());
+    afterAnswersOf(
+        scheduler.sleepers(namespace),
+        () ->
+            afterAnswersOf(
+                scheduler.tenant(namespace, Party.CLIENTS), () -> leader.serve(request, reply)));
+  }
+
+  private void afterAnswersOf(Tenant tenant, Runnable then) {
+    tenant.submit(
+        Priority.RESUME,
+        Flows.POLLS,
+        0,
+        permit -> {
+          permit.release();
+          if (!closed) {
+            then.run();
+          }
+        });
   }
 
   /**

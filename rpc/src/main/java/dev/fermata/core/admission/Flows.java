@@ -33,6 +33,9 @@ public final class Flows {
    */
   public static final int SLEEPERS = 4;
 
+  /** The polls for the calls of pulled services. */
+  public static final int POLLS = 5;
+
   /** Parsing this much takes about one of the scheduler's time slices. */
   private static final int BYTES_OF_ONE_TASK = 32 << 10;
 

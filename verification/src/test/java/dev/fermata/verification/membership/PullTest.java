@@ -3,6 +3,8 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Permit;
+import dev.fermata.core.admission.Priority;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClaimSender.Claim;
 import dev.fermata.core.frontend.ClientService;
@@ -12,9 +14,11 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.HttpHeader;
+import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.calls.LeasedCall;
 import dev.fermata.core.worker.calls.ReplyToken;
 import dev.fermata.core.workflow.Program;
@@ -72,6 +76,36 @@ class PullTest {
     assertThat(claim("same", 100, 0)).isEqualTo(first).isNotEmpty();
     assertThat(claim("later", 100, 60_000)).isNotEmpty();
     assertThat(fleet.scheduler.millis() - claimedAt).isGreaterThanOrEqualTo(LEASE_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCallIsOfferedWhileAnswersWaitForItsLane(boolean ofSleepers) {
+    start("w", "keyed");
+    fleet.scheduler.runFor(1_000);
+    var held = new ArrayList<Permit>();
+    for (var node : List.of("n1", "n2", "n3")) {
+      for (int lane = 0; lane < fleet.node(node).loops().size(); lane++) {
+        var scheduler = fleet.node(node).lane(lane).scheduler();
+        var tenant =
+            ofSleepers
+                ? scheduler.sleepers(Namespace.DEFAULT)
+                : scheduler.tenant(Namespace.DEFAULT, Party.CLIENTS);
+        for (int flow = 0; flow < 20_000; flow++) {
+          tenant.submit(Priority.ANSWER, flow, 0, held::add);
+        }
+      }
+    }
+
+    assertThat(claim("early", 10, 300)).isEmpty();
+
+    while (!held.isEmpty()) {
+      var done = List.copyOf(held);
+      held.clear();
+      done.forEach(Permit::release);
+      fleet.scheduler.runFor(1);
+    }
+    assertThat(claim("late", 10, 1_000)).hasSize(1);
   }
 
   @Test
