@@ -250,6 +250,8 @@ class NamespacesIT {
     team.ask(Role.ADMIN, 200, "POST /v1/admin/programs", pulled, jar);
     var job = "{'type': 'print', 'input': {'text': '%s'}}".formatted(team.mark);
     team.ask(202, "PUT /v1/workflows/{id}", "job", job);
+    assertThat(team.ask(200, "GET /v1/schemas", "")).contains("\"print\"");
+    assertThat(team.ask(200, "GET /v1/schemas", "?workflow=job")).contains("\"print\"");
   }
 
   private void pull(Team team) {
