@@ -20,7 +20,6 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TicketPage;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -131,10 +130,9 @@ public final class Inspector {
           list.add(page);
           var narrow = " Narrow it, by a label or a state.";
           if (list.count() > MAX_WHOLE_LIST) {
-            var why = "Only a list of up to %,d workflows can be counted or sorted by a label.";
-            then.accept(
-                new Outcome.Refused<>(
-                    Why.INVALID, String.format(Locale.ROOT, why, MAX_WHOLE_LIST) + narrow));
+            var why =
+                "A list of over " + MAX_WHOLE_LIST + " cannot be counted or sorted by a label.";
+            then.accept(new Outcome.Refused<>(Why.INVALID, why + narrow));
           } else if (page.next() == null) {
             then.accept(new Outcome.Done<>(list.page()));
           } else if (loop.millis() >= deadline) {

@@ -113,8 +113,9 @@ public final class TicketWatch {
       tickets.remove(id);
     } else if (isGranted && !request.getAddsUp() && !tickets.containsKey(id)) {
       var other = tickets.get(id.toBuilder().setCall(request.getEndsWith()).build());
-      boolean follows = other != null && other.deadline > time;
-      tickets.put(id, new Granted(request, follows ? other.deadline : time + request.getMillis()));
+      long own = time + request.getMillis();
+      long deadline = other != null && other.deadline > time ? other.deadline : own;
+      tickets.put(id, new Granted(request, deadline));
       request.getRowsList().forEach(it -> check(new Tuple(id.getChannel(), it.getTuple()), time));
       listener.accept(request);
     }
