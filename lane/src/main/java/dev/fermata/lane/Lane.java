@@ -126,6 +126,7 @@ public final class Lane implements Network.Receiver {
             nodeState.settings().budgets(),
             nodeState.memory(),
             nodeState.settings().shard().monitor());
+    router.busyShards().compareWith(scheduler::commitWaitMillis);
     scheduler.learnOfOutagesFrom(() -> Outages.shardGroups(router).findAny().isPresent());
     var snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, positions);
     var snapshotsOfTriggers = new Snapshots(router, loop, scheduler, Party.TRIGGERS, positions);

@@ -3,12 +3,12 @@ package dev.fermata.core.shard;
 import dev.fermata.core.admission.Cause;
 import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Gate;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.admission.Tenant;
 import dev.fermata.core.home.leader.HomeLeader;
-import dev.fermata.core.home.scheduling.StartGate;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.CallPoll;
@@ -56,7 +56,7 @@ final class ShardAdmission implements Server {
   public void serve(Request request, Consumer<Response> reply) {
     switch (request.getKindCase()) {
       case HOME -> serve(request.getHome(), request, reply);
-      case SPACE -> serve(request.getSpace(), request, reply);
+      case SPACE -> serve(request.getSpace(), request, marking(request.getSpace(), reply));
       case INSPECT -> queue(Priority.SCAN, Flows.NONE, request, reply);
       default -> leader.serve(request, reply);
     }
@@ -151,6 +151,18 @@ final class ShardAdmission implements Server {
     }
   }
 
+  /** Has a vote or a check say so if this lane is busy. */
+  private Consumer<Response> marking(SpaceRequest space, Consumer<Response> reply) {
+    if (!space.hasPrepare() && !space.hasCheck()) {
+      return reply;
+    }
+    return response -> {
+      int millis = Math.clamp(scheduler.commitWaitMillis(), 0, Integer.MAX_VALUE);
+      reply.accept(
+          scheduler.isBusy() ? response.toBuilder().setBusyMillis(millis).build() : response);
+    };
+  }
+
   private Tenant tenantOf(Start start) {
     var namespace = Namespace.of(start.getWorkflow());
     return start.getProgram().isEmpty()
@@ -160,7 +172,7 @@ final class ShardAdmission implements Server {
 
   private void queueStart(Start start, Request request, Consumer<Response> reply) {
     var tenant = tenantOf(start);
-    var gate = homeLeader.startGates().of(start);
+    var gate = homeLeader.startGates().of(request.getHome());
     Consumer<Response> advised = answer -> reply.accept(advising(tenant, gate, start, answer));
     if (Flows.isLarge(start.getInput().size())) {
       queueRefusable(tenant, Priority.START, Flows.LARGE, request, advised);
@@ -177,7 +189,7 @@ final class ShardAdmission implements Server {
   }
 
   /** Tells a start's {@link Door} if it should send fewer, and why. */
-  private Response advising(Tenant tenant, StartGate gate, Start start, Response answer) {
+  private Response advising(Tenant tenant, Gate gate, Start start, Response answer) {
     boolean refused = answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
     boolean hasEnough = refused || tenant.hasEnoughStarts(gate);
     var scarce = homeLeader.startGates().scarceShardsFor(start);

@@ -1330,7 +1330,7 @@ components:
     Flow:
       name: Fermata-Flow
       in: header
-      description: Any name, such as that of an item or a customer. Under overload the flows take turns, so only those that ask for more than their share wait or get 429.
+      description: Any name, such as that of an item or a customer. Under overload the flows take turns, so only those that ask for more than their share wait or get 429. Without it, a workflow's flow is the first key that it reads.
       schema: { type: string, maxLength: 256 }
     Labels:
       name: label

@@ -42,6 +42,9 @@ public final class LaneScheduler {
    */
   private static final int TASKS_IN_A_BATCH = 8;
 
+  /** It arrives, is written, and is answered. */
+  private static final int TURNS_OF_A_PREPARE = 3;
+
   private static final int CLASSES = Priority.values().length;
 
   /**
@@ -76,6 +79,8 @@ public final class LaneScheduler {
   final Task.Line inProgress = new Task.Line();
   private BooleanSupplier isAShardDown = () -> false;
   private long lastLapseAt;
+  private double commitWaitMillis;
+  private long commitWaitAt;
   int waiting;
   private boolean serving;
   private boolean timerIsSet;
@@ -92,6 +97,7 @@ public final class LaneScheduler {
     this.budgets = budgets;
     this.limit = new ConcurrencyLimit(budgets, timings, loop.millis());
     this.lastLapseAt = loop.millis() - timings.permitMillis;
+    this.commitWaitAt = loop.millis();
     this.refusals = new Refusals(lane, loop, monitor);
     this.shares = new Shares(loop);
     this.common = new Tenant(this, new Share(shares, loop), null);
@@ -262,12 +268,28 @@ public final class LaneScheduler {
 
   /** For how long the oldest answer has been waiting, or 0. */
   public long answerDelayMillis() {
+    return delayMillis(Priority.ANSWER);
+  }
+
+  private long delayMillis(Priority priority) {
     long delay = 0;
     for (int i = 0; i < tenants.size(); i++) {
-      var oldest = tenants.get(i).queue(Priority.ANSWER).oldest();
+      var oldest = tenants.get(i).queue(priority).oldest();
       delay = oldest == null ? delay : Math.max(delay, loop.millis() - oldest.sinceMillis);
     }
     return delay;
+  }
+
+  /**
+   * About how long a prepare or a check has lately waited for this lane. Holding back this lane's
+   * own starts does nothing against those of other homes, so they are told.
+   */
+  public long commitWaitMillis() {
+    return (long) commitWaitMillis;
+  }
+
+  public boolean isBusy() {
+    return commitWaitMillis > timings.startQueueMillis;
   }
 
   /** Whether answers come faster than this lane records them. */
@@ -349,6 +371,10 @@ public final class LaneScheduler {
 
   private void followLimit(long now) {
     if (limit.step(now, loop.lagMillis(), shares.areSeveralInUse())) {
+      long sample = TURNS_OF_A_PREPARE * loop.lagMillis() + delayMillis(Priority.COMMIT);
+      double weight = Math.min(1, (double) (now - commitWaitAt) / timings.permitMillis);
+      commitWaitMillis += weight * (sample - commitWaitMillis);
+      commitWaitAt = now;
       shares.noteBusy(
           (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());
       tenants.forEach(tenant -> tenant.queues.forEach(FairQueue::reconsider));

@@ -144,6 +144,9 @@ public final class Tenant {
   void release(Task task) {
     if (lane.inProgress.remove(task)) {
       tasksInProgress--;
+      if (task.flow.queue.priority == Priority.ANSWER || task.flow.key == Flows.CLIENTS) {
+        limit.wrote(loop.millis() - task.sinceMillis);
+      }
       task.flow.finished(1);
       lane.serveSoon();
     }
@@ -202,17 +205,22 @@ public final class Tenant {
    * in progress, so that a crowd waits with its senders, and not between receipt and ack.
    */
   private double sharesOfSleepers() {
-    boolean resumesPileUp =
-        queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.forFlows();
-    return resumesPileUp ? 1 / 4.0 : 4;
+    return resumesPileUp() ? 1 / 4.0 : 4;
+  }
+
+  private boolean resumesPileUp() {
+    return queue(Priority.RESUME).size() > Priority.RESUME.laneShare * limit.forFlows();
   }
 
   /**
    * The resumes of workflows that have just begun come only as fast as starts are let in. A small
-   * share would make those of a popular channel queue up, while the lane took more starts.
+   * share would make those of a popular channel queue up, while the lane took more starts. The same
+   * goes for sleepers, unless they come as a crowd.
    */
   private double sharesOfAChannel(Priority priority) {
-    return priority == Priority.RESUME && team != null && this == team.clients ? RECENT_SHARES : 1;
+    boolean isOrdinaryTrade =
+        team != null && (this == team.clients || (this == team.sleepers && !resumesPileUp()));
+    return priority == Priority.RESUME && isOrdinaryTrade ? RECENT_SHARES : 1;
   }
 
   /** How much one flow may have in progress. The lowest limit lets in one large request. */

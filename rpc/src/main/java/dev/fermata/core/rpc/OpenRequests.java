@@ -36,6 +36,7 @@ final class OpenRequests {
   private static final int PROMPT_REDIRECTS = 2;
 
   final Combiner combiner;
+  final BusyShards busyShards;
 
   private final Owner self;
   private final int lane;
@@ -80,6 +81,7 @@ final class OpenRequests {
     this.flow = flow;
     this.hosted = hosted;
     this.combiner = new Combiner(loop, monitor, this);
+    this.busyShards = new BusyShards(loop);
     this.post = post;
     // A random first id keeps responses to an earlier process of this node from matching a request.
     this.nextId = loop.random().nextLong();
@@ -306,6 +308,11 @@ final class OpenRequests {
     if (response.getShards() > 0 && followsSplit(ask, response)) {
       return;
     }
+    var asked = ask.request.getSpace();
+    if (asked.hasPrepare() || asked.hasCheck()) {
+      busyShards.note(
+          Groups.shardOfGroup(ask.group), hosted.leads(ask.group), response.getBusyMillis());
+    }
     combiner.advise(ask, response);
     ask.answer(response);
   }
@@ -353,6 +360,7 @@ final class OpenRequests {
 
   void tick() {
     leaders.tick();
+    busyShards.tick();
     hosted.hotChannels.tick(loop.millis());
     outAt.forEach(
         (node, out) -> {

@@ -286,6 +286,10 @@ public final class Router {
     return requests.heldResponses();
   }
 
+  public BusyShards busyShards() {
+    return requests.busyShards;
+  }
+
   /** Whether requests to this group have lately been finding no leader. */
   public boolean isLeaderless(int group) {
     return requests.isLeaderless(group);

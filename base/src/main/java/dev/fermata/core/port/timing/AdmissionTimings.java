@@ -17,7 +17,10 @@ public final class AdmissionTimings extends TimingGroup {
    */
   public final long targetLagMillis = vary(8);
 
-  /** The same while several namespaces use the lane. Each waits for the others' turns too. */
+  /** For how long, at least, a lane remembers how quick its replicated writes can be. */
+  public final long lowestWriteMillis = 400 * limitStepMillis;
+
+  /** The target lag while several namespaces use the lane. Each waits for the others' turns too. */
   public final long sharedLagMicros = timeSliceMicros;
 
   /**
@@ -63,6 +66,18 @@ public final class AdmissionTimings extends TimingGroup {
 
   /** For how long a home remembers how soon a service posts its answers, once it posts none. */
   public final long forgetPostsMillis = 12 * doorWaitMillis;
+
+  /**
+   * The starts that feed a busy shard keep to their rate over this time. It must be well over the
+   * time from a start to its commit, for those that do not park.
+   */
+  public final long startRateMillis = 3 * backlogMillis;
+
+  /** The rate of their commits is measured over this time. */
+  public final long commitRateMillis = backlogMillis / 2;
+
+  /** They are paced until the shard has not been busy for this long. */
+  public final long busyShardMillis = 2 * startRateMillis;
 
   /** Starts are held once a standby's next cut is this late, since their calls could not leave. */
   public final long lateCutMillis = vary(1_000);

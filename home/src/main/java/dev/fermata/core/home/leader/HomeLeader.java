@@ -413,6 +413,7 @@ public final class HomeLeader implements Home.Listener {
   @Override
   public void decided(Attempt attempt) {
     coordinator.decided(attempt);
+    startGates.decided(attempt);
     homeMetrics.decided(attempt);
   }
 

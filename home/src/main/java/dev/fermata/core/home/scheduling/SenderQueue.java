@@ -1,5 +1,6 @@
 package dev.fermata.core.home.scheduling;
 
+import dev.fermata.core.admission.RecentCount;
 import dev.fermata.core.port.timing.AdmissionTimings;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -89,7 +90,7 @@ final class SenderQueue {
   private record Mark(long millis, double starts) {}
 
   private final AdmissionTimings timings;
-  private final StartHistory history;
+  private final RecentCount history;
   private final Deque<Mark> marks = new ArrayDeque<>();
 
   private long roundBeganAt;
@@ -113,14 +114,14 @@ final class SenderQueue {
   /** Whether the pace is that of a queue, and not what a trial has left. */
   private boolean hasFoundAQueue;
 
-  SenderQueue(AdmissionTimings timings, StartHistory history, long now) {
+  SenderQueue(AdmissionTimings timings, RecentCount history, long now) {
     this.timings = timings;
     this.history = history;
     this.roundBeganAt = now;
   }
 
   void posted(long now, long ageMillis, long timeoutMillis) {
-    if (ageMillis > StartHistory.MILLIS) {
+    if (ageMillis > RecentCount.MILLIS) {
       return; // Today's starts have not caused it.
     }
     posts++;
@@ -162,7 +163,7 @@ final class SenderQueue {
   private void endRound(long now, Round round, long timeoutMillis) {
     double rate = rateOfService(new Mark(now, history.countAt(round.madeAt)));
     if (trial == null) {
-      double faded = (double) (now - roundBeganAt) / StartHistory.MILLIS;
+      double faded = (double) (now - roundBeganAt) / RecentCount.MILLIS;
       bestRate = Math.max(rate, bestRate * (1 - faded));
     }
     if (own == null || round.age < own.age) {

@@ -1,22 +1,27 @@
 package dev.fermata.core.home.scheduling;
 
 import dev.fermata.core.admission.Gate;
+import dev.fermata.core.admission.Pacer;
+import dev.fermata.core.admission.RecentCount;
 import dev.fermata.core.home.calls.HeldCalls;
 import dev.fermata.core.home.state.AwaitedPost;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.BusyShards;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
  * Holds back one type's starts at one home, while the calls of more workflows would use up their
  * timeouts in a queue: here, behind their service's rate or limit or a standby, or at a sender of
- * posts. Timeouts thus keep their meaning, and the wait falls on work that is not yet accepted.
+ * posts. Timeouts thus keep their meaning, and the wait falls on work that is not yet accepted. For
+ * the same reason it paces the starts that {@link Feed feed} a busy shard.
  */
-public final class StartGate implements Gate {
+final class StartGate implements Gate {
   private static final double SHUT = Double.POSITIVE_INFINITY;
   private static final String NO_CUT =
       "The standby's archive is not advancing, and 'fermata archive' says why. Send the same request again later.";
@@ -26,24 +31,36 @@ public final class StartGate implements Gate {
   private final Loop loop;
   private final LongSupplier cutDelayMillis;
   private final Function<String, HeldCalls> heldCalls;
-  private final StartHistory history;
+  private final RecentCount history;
   private final Map<Operation, SenderQueue> senders = new HashMap<>();
 
   /** The services for which calls of this type are held, with the timeout of the latest. */
   private final Map<String, Long> heldFor = new LinkedHashMap<>();
 
-  /** When the latest start was due. One that was let in late takes no time from the next. */
-  private double lastDueMillis = Double.NEGATIVE_INFINITY;
+  /** By shard. */
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+
+  private final BusyShards busyShards;
+  private final RecentCount commits;
+  private final Pacer pacer;
 
   private long usedAt;
   private long heldAt;
   private boolean closed;
 
-  StartGate(Loop loop, LongSupplier cutDelayMillis, Function<String, HeldCalls> heldCalls) {
+  StartGate(
+      Loop loop,
+      LongSupplier cutDelayMillis,
+      Function<String, HeldCalls> heldCalls,
+      BusyShards busyShards,
+      RecentCount commits) {
+    this.busyShards = busyShards;
+    this.commits = commits;
+    this.pacer = new Pacer(loop, 2 * loop.timings().admission().limitStepMillis);
     this.loop = loop;
     this.cutDelayMillis = cutDelayMillis;
     this.heldCalls = heldCalls;
-    this.history = new StartHistory(loop.millis());
+    this.history = new RecentCount(loop.millis());
     this.usedAt = loop.millis();
   }
 
@@ -51,31 +68,40 @@ public final class StartGate implements Gate {
   public boolean isOpen() {
     long now = loop.millis();
     usedAt = now;
-    double gap = closed || isHopeless() ? 0 : gapMillis(now);
-    return gap == 0 || (gap != SHUT && lastDueMillis + gap <= now);
+    return closed || isHopeless() || pacer.isDue(gapMillis(now));
   }
 
   @Override
   public void passed() {
-    long now = loop.millis();
-    history.add(now);
-    double earliest = (double) now - 2 * loop.timings().admission().limitStepMillis;
-    lastDueMillis = Math.clamp(lastDueMillis + gapMillis(now), earliest, (double) now);
+    history.add(loop.millis());
+    pacer.passed(gapMillis(loop.millis()));
   }
 
-  /** What a client is told whose start has waited here in vain. Empty if nothing is held back. */
+  @Override
   public Optional<String> reason() {
-    long now = loop.millis();
-    return whyShut()
-        .or(() -> explainHeldCalls(0))
-        .or(
-            () ->
-                senders.entrySet().stream()
-                    .filter(it -> it.getValue().gapMillis(now) > 0)
-                    .map(it -> it.getKey().service)
-                    .sorted()
-                    .findFirst()
-                    .map(it -> explain("the answers that '%s' posts are falling behind", it)));
+    return whyShut().or(() -> explainHeldCalls(0)).or(this::explainSenders).or(this::explainFeeds);
+  }
+
+  private Optional<String> explainSenders() {
+    return senders.entrySet().stream()
+        .filter(it -> it.getValue().gapMillis(loop.millis()) > 0)
+        .map(it -> it.getKey().service)
+        .sorted()
+        .findFirst()
+        .map(it -> explain("the answers that '%s' posts are falling behind", it));
+  }
+
+  private Optional<String> explainFeeds() {
+    var pacing = feeds.values().stream().filter(it -> it.gapOfAllMillis(history, commits) > 0);
+    return pacing.findFirst().map(Feed::explain);
+  }
+
+  /**
+   * @param commitsThere those of the home that have needed this shard since it has been busy
+   */
+  Feed feedOf(int shard, RecentCount commitsThere) {
+    return feeds.computeIfAbsent(
+        shard, _ -> new Feed(shard, loop, busyShards, this, history, commitsThere));
   }
 
   /** Empty unless no start at all may pass. */
@@ -121,9 +147,14 @@ public final class StartGate implements Gate {
     heldFor.clear();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Forgets what it has not heard of since then, and returns whether that is everything. */
   boolean forgetBefore(long millis) {
     senders.values().removeIf(sender -> sender.isUnusedSince(millis));
+    feeds.keySet().retainAll(busyShards.shards());
     // A call is counted as held only once the log has applied it.
     if (loop.millis() - heldAt > loop.timings().admission().doorWaitMillis) {
       heldFor.keySet().removeIf(service -> heldCalls.apply(service).isEmpty());
@@ -138,6 +169,9 @@ public final class StartGate implements Gate {
     }
     for (var service : heldFor.entrySet()) {
       gap = Math.max(gap, gapMillis(service));
+    }
+    for (var feed : feeds.values()) {
+      gap = Math.max(gap, feed.gapOfAllMillis(history, commits));
     }
     return gap;
   }

@@ -2,6 +2,8 @@ package dev.fermata.core.home.scheduling;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
+import dev.fermata.core.admission.Gate;
+import dev.fermata.core.admission.RecentCount;
 import dev.fermata.core.home.calls.HeldCalls;
 import dev.fermata.core.home.state.AwaitedPost;
 import dev.fermata.core.home.state.WorkflowState;
@@ -11,6 +13,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
+import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.Namespace;
@@ -23,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides which starts a home holds back or refuses, for what its accepted work still needs. Each
@@ -41,6 +45,8 @@ public final class StartGates implements LeaderTask {
   private final LongSupplier cutDelayMillis;
   private final Function<String, HeldCalls> heldCalls;
   private final Map<String, StartGate> gates = new HashMap<>();
+  private final RecentCount commits;
+  private final Map<Integer, RecentCount> commitsAtBusyShards = new HashMap<>();
 
   public StartGates(
       WorkflowScheduler scheduler,
@@ -53,19 +59,49 @@ public final class StartGates implements LeaderTask {
     this.loop = loop;
     this.cutDelayMillis = cutDelayMillis;
     this.heldCalls = heldCalls;
+    this.commits = new RecentCount(loop.millis());
   }
 
-  public StartGate of(Start start) {
+  /** The gate at which this start waits. */
+  public Gate of(HomeRequest request) {
+    var gate = of(request.getStart());
+    for (int shard : router.busyShards().shards()) {
+      if (request.getNeeds().getShardsList().contains(shard)) {
+        return gate.feedOf(shard, commitsAt(shard));
+      }
+    }
+    return gate;
+  }
+
+  private StartGate of(Start start) {
     return of(typeOf(start));
   }
 
   private StartGate of(String type) {
     var gate = gates.get(type);
     if (gate == null) {
-      gate = new StartGate(loop, cutDelayMillis, heldCalls);
+      gate = new StartGate(loop, cutDelayMillis, heldCalls, router.busyShards(), commits);
       gates.put(type, gate);
     }
     return gate;
+  }
+
+  private RecentCount commitsAt(int shard) {
+    return commitsAtBusyShards.computeIfAbsent(shard, _ -> new RecentCount(loop.millis()));
+  }
+
+  public void decided(Attempt attempt) {
+    if (!attempt.hasPosition()) {
+      return;
+    }
+    commits.add(loop.millis());
+    var busy = router.busyShards().shards();
+    for (int i = 0; !busy.isEmpty() && i < attempt.getPartsCount(); i++) {
+      int shard = attempt.getParts(i).getShard();
+      if (busy.contains(shard)) {
+        commitsAt(shard).add(loop.millis());
+      }
+    }
   }
 
   /** Notes that a service has posted an answer, at this shard time. */
@@ -76,11 +112,19 @@ public final class StartGates implements LeaderTask {
     }
   }
 
-  /** Notes the calls of an append that must wait for their services. */
+  /** Notes the busy shards that an append needs, and its calls that wait for their services. */
   public void appended(Append append) {
-    var type = append.getHeldCallsCount() == 0 ? null : scheduler.typeOf(append.getWorkflow());
+    var busy = router.busyShards().shards();
+    boolean isOfNote = append.getHeldCallsCount() > 0 || !busy.isEmpty();
+    var type = isOfNote ? scheduler.typeOf(append.getWorkflow()) : null;
     if (type == null) {
       return;
+    }
+    for (var part : append.getPartsList()) {
+      if (busy.contains(part.getShard())) {
+        boolean wasForeseen = scheduler.showsAtFirst(append.getWorkflow(), Flows.of(part));
+        of(type).feedOf(part.getShard(), commitsAt(part.getShard())).attempted(wasForeseen);
+      }
     }
     var held = Set.copyOf(append.getHeldCallsList());
     for (var call : append.getProgress().getIntentsList()) {
@@ -100,6 +144,7 @@ public final class StartGates implements LeaderTask {
   public void tick() {
     long longAgo = loop.millis() - loop.timings().admission().forgetPostsMillis;
     gates.values().removeIf(gate -> gate.forgetBefore(longAgo));
+    commitsAtBusyShards.keySet().retainAll(router.busyShards().shards());
   }
 
   @Override
@@ -136,11 +181,17 @@ public final class StartGates implements LeaderTask {
         .findFirst();
   }
 
-  /** The shards for which starts of this type are refused, or soon may be. */
+  /** The shards for which starts of this type are held back or refused, or soon may be. */
   public List<Integer> scarceShardsFor(Start start) {
-    return start.getProgram().isEmpty() || scheduler.backlogFillOf(start) == 0
-        ? List.of()
-        : Outages.shardGroups(router).map(Groups::shardOfGroup).boxed().toList();
+    if (start.getProgram().isEmpty()) {
+      return List.of();
+    }
+    var busy = router.busyShards().shards();
+    if (scheduler.backlogFillOf(start) == 0) {
+      return busy;
+    }
+    var down = Outages.shardGroups(router).map(Groups::shardOfGroup).boxed();
+    return Stream.concat(down, busy.stream()).toList();
   }
 
   private static String tooMany(String type, String why) {

@@ -173,6 +173,12 @@ public final class WorkflowScheduler implements LeaderTask {
     return ageMillis > loop.timings().admission().sleeperMillis;
   }
 
+  /** Whether a trial of the workflow's first step would have come to this flow's channel. */
+  boolean showsAtFirst(String id, int flow) {
+    var workflow = workflows.findInMemory(id);
+    return workflow == null || workflow.isNew() || workflow.flow() == flow;
+  }
+
   /** Null unless the workflow is assigned. */
   @Nullable String typeOf(String id) {
     var assignment = assignments.get(id);

@@ -1,12 +1,12 @@
-package dev.fermata.core.home.scheduling;
+package dev.fermata.core.admission;
 
-/** How many starts had been admitted by each moment of the last few seconds. */
-final class StartHistory {
+/** How many events there had been by each moment of the last few seconds. */
+public final class RecentCount {
   private static final int SLOTS = 512;
   private static final long SLOT_MILLIS = 20;
 
   /** How far back {@link #countAt} can tell. */
-  static final long MILLIS = (SLOTS - 1) * SLOT_MILLIS;
+  public static final long MILLIS = (SLOTS - 1) * SLOT_MILLIS;
 
   /** The count at the beginning of each slot. */
   private final long[] counts = new long[SLOTS];
@@ -14,11 +14,18 @@ final class StartHistory {
   private long slot;
   private long count;
 
-  StartHistory(long now) {
+  public RecentCount(long now) {
     slot = Math.floorDiv(now, SLOT_MILLIS);
   }
 
-  void add(long now) {
+  /** Begins with the events of another. */
+  public RecentCount(RecentCount other) {
+    System.arraycopy(other.counts, 0, counts, 0, SLOTS);
+    slot = other.slot;
+    count = other.count;
+  }
+
+  public void add(long now) {
     long current = Math.floorDiv(now, SLOT_MILLIS);
     for (long next = Math.max(slot, current - SLOTS) + 1; next <= current; next++) {
       counts[Math.floorMod(next, SLOTS)] = count;
@@ -27,11 +34,16 @@ final class StartHistory {
     count++;
   }
 
-  double countAt(long millis) {
+  public double countAt(long millis) {
     long wanted = Math.floorDiv(millis, SLOT_MILLIS);
     long before = countBefore(wanted);
     double part = (double) Math.floorMod(millis, SLOT_MILLIS) / SLOT_MILLIS;
     return before + part * (countBefore(wanted + 1) - before);
+  }
+
+  /** In events a millisecond. */
+  public double rateSince(long millis, long now) {
+    return (count - countAt(millis)) / (now - millis);
   }
 
   private long countBefore(long wanted) {
