@@ -2,7 +2,7 @@
 
 A model that had written none of the product listed the promises of these four paths, as the sections H, Y and Z and N22 of [the list](../promises.md).
 It then added the part `busy` to [the outside audit](../../verification/audit/README.md). **No run lost data or gave a wrong answer.**
-It had read the journal's pages on those paths, and the code of `UsedIds` and `IdExpiry`, before it wrote the load. Every run had the product of c600da7cf.
+It had read the journal's pages on those paths, and the code of `UsedIds` and `IdExpiry`, before it wrote the load. All runs but the last had the product of c600da7cf.
 
 ## Method
 
@@ -25,6 +25,7 @@ Two thirds are aimed at the leader of the hottest counter or of the service's cl
 | Pauses | 101 | 8,220 | 7,280 | 1,642 | 2,012, 24 | Passed |
 | Crashes, with a wait for the first expiry | 101 | 6,214 | 2,872 | 1,490 | 1,671, 49 | Passed |
 | Crashes, with younger ids too | 105 | 8,581 | 4,590 | 1,882 | 2,382, 87 | Passed |
+| Pauses, the same, on 812d77a6e | 106 | 8,266 | 5,341 | 1,758 | 2,079, 26 | Passed |
 
 In the first two runs, 126 once calls were `lost`. Each had reached a worker: 125 were abandoned on purpose, and one was answered too late across a cut.
 
