@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Endpoint {
   static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
   private static final Request PROBE = Request.get("/health/ready", Transport.TO_CONNECT);
+  private static final Request PING = Request.get("/health/live", Transport.TO_CONNECT);
 
   /**
    * Without a connection, the JDK opens one for each request. So unless the node has just answered,
@@ -22,8 +23,11 @@ final class Endpoint {
   final String url;
   private final Transport transport;
 
-  /** The open requests that were sent here only to save a hop. */
+  /** The open first tries that another node could answer as well. */
   private final Set<CompletableFuture<?>> shortcuts = ConcurrentHashMap.newKeySet();
+
+  private final SilenceDetector silence =
+      new SilenceDetector(() -> !shortcuts.isEmpty(), this::ping, this::leave);
 
   private final Semaphore connecting = new Semaphore(MAX_CONNECTING);
   private CompletableFuture<?> connection = CompletableFuture.completedFuture(null);
@@ -58,9 +62,13 @@ final class Endpoint {
     var response = transport.send(url, request);
     var noted =
         response.whenComplete(
-            (received, failure) ->
-                connectedUntilNanos =
-                    System.nanoTime() + (failure == null ? BETWEEN_PROBES.toNanos() : 0));
+            (received, failure) -> {
+              connectedUntilNanos =
+                  System.nanoTime() + (failure == null ? BETWEEN_PROBES.toNanos() : 0);
+              if (failure == null) {
+                silence.onResponse();
+              }
+            });
     Futures.whenDone(noted, () -> response.cancel(true));
     return noted;
   }
@@ -77,13 +85,14 @@ final class Endpoint {
 
   /**
    * Sends a request that another node could answer as well. It is cancelled if this node stops
-   * answering its probes, so that a frozen node holds it for seconds and not until its timeout.
+   * answering its probes, so that a frozen node does not hold it until its timeout.
    */
   @SuppressWarnings("CollectionUndefinedEquality") // A future is known by its identity.
   CompletableFuture<HttpResponse<byte[]>> sendShortcut(Request request) {
     var response = send(request);
     shortcuts.add(response);
     Futures.whenDone(response, () -> shortcuts.remove(response));
+    silence.watch();
     keepProbing();
     return response;
   }
@@ -94,20 +103,45 @@ final class Endpoint {
     return ready;
   }
 
+  /** Like {@link #isReady}, but starts no probe. */
+  boolean wasReady() {
+    return ready;
+  }
+
   void markFailed() {
     ready = false;
   }
 
   CompletableFuture<Boolean> probe() {
-    return sendNow(PROBE)
+    return timed(PROBE)
         .handle(
             (response, failure) -> {
               ready = response != null && response.statusCode() == 200;
               if (response == null) {
-                shortcuts.forEach(open -> open.cancel(true));
+                leave();
               }
               return ready;
             });
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> timed(Request probe) {
+    long sentAtNanos = System.nanoTime();
+    return sendNow(probe)
+        .thenApply(
+            response -> {
+              silence.onProbed(System.nanoTime() - sentAtNanos);
+              return response;
+            });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The detector hears of its answer.
+  private void ping() {
+    timed(PING);
+  }
+
+  private void leave() {
+    markFailed();
+    shortcuts.forEach(open -> open.cancel(true));
   }
 
   private void keepProbing() {

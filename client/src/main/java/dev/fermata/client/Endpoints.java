@@ -66,12 +66,20 @@ final class Endpoints {
     }
   }
 
-  /** Is told of each new call, and returns its workflow's home if that should be asked first. */
-  Optional<Endpoint> begin(@Nullable String workflow) {
+  /**
+   * Is told of each new call. Returns a node to ask first, and to leave at once if it falls silent:
+   * a workflow's home, or for a read the current node.
+   */
+  Optional<Endpoint> begin(Request request) {
     if (given.size() > 1 && readiness.begin()) {
       Futures.whenDone(findReady(current.get(), 0), readiness::end);
     }
-    if (workflow == null || (given.size() == 1 && !useAdvertised)) {
+    var workflow = request.workflow();
+    if (workflow == null) {
+      boolean mayLeave = request.onlyReads() && given.size() > 1;
+      return Optional.of(current()).filter(node -> mayLeave && node.wasReady());
+    }
+    if (given.size() == 1 && !useAdvertised) {
       return Optional.empty();
     }
     if (map.begin()) {

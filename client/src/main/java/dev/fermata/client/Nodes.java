@@ -173,7 +173,7 @@ final class Nodes implements AutoCloseable {
 
     void begin() {
       endpoints
-          .begin(request.workflow())
+          .begin(request)
           .ifPresentOrElse(
               home -> follow(home, home.sendShortcut(withinPatience())), this::tryNext);
     }

@@ -33,6 +33,7 @@ final class FakeNode implements AutoCloseable {
     status = "{\"id\": \"a\", \"state\": \"running\", \"worker\": \"" + name + "\"}";
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext("/health/ready", exchange -> answer(exchange, ready ? 200 : 503, "{}"));
+    server.createContext("/health/live", exchange -> answer(exchange, 200, "{}"));
     server.createContext("/v1/map", exchange -> answer(exchange, 200, cluster));
     server.createContext(
         "/",

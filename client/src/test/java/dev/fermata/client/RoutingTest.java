@@ -67,6 +67,15 @@ class RoutingTest {
     assertThat(client.await("a", Duration.ofSeconds(60)).worker()).isEqualTo("first");
   }
 
+  /** The request's own timeout is longer than this test may take. */
+  @Test
+  @Timeout(10)
+  void aReadLeavesANodeThatFreezes() throws Exception {
+    untilAnsweredBy("home", client);
+    first.frozen = true;
+    assertThat(client.cluster().path("worker").asText()).isEqualTo("home");
+  }
+
   @Test
   void aNodeThatWasNotGivenIsAskedOnlyIfThatIsAllowed() throws Exception {
     try (var narrow = Client.of(List.of(first.url, first.url + "/"))) {
