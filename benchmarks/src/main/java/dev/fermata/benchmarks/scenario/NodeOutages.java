@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * The everyday outages of nodes, one after another on one cluster, at 60% of the load that it
- * sustains. The variant "given" takes the rate of the options instead, and searches for none.
+ * sustains. The variant "given" takes the rate of the options instead, and searches for none. With
+ * "prompt", clients and services leave a silent node about as soon as the Java client does.
  */
 final class NodeOutages implements Scenario {
   enum Outage {
@@ -29,7 +30,8 @@ final class NodeOutages implements Scenario {
   }
 
   private enum Variant {
-    GIVEN
+    GIVEN,
+    PROMPT
   }
 
   private static final double SHARE = 0.6;
@@ -50,11 +52,16 @@ final class NodeOutages implements Scenario {
 
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
-    boolean searches = terms.variants().isEmpty() || terms.chosen(Variant.values()).isEmpty();
+    var variants = terms.variants().isEmpty() ? List.of() : terms.chosen(Variant.values());
+    boolean searches = !variants.contains(Variant.GIVEN);
     var load = searches ? Stall.search(terms.load().traffic(), SHARE, terms, card) : terms.load();
     card.note("offeredPerSecond", load.rate());
     try (var run = new FaultRun(terms.setup(), load)) {
       run.awaitCalmEnd();
+      if (variants.contains(Variant.PROMPT)) {
+        run.rig.driver().leaveSilentNodesPromptly();
+        run.rig.stubs().leaveSilentNodesPromptly();
+      }
       var judges = new ArrayList<Runnable>();
       for (var outage : outages) {
         var judge = cause(outage, run, terms);

@@ -52,6 +52,10 @@ final class Callbacks implements AutoCloseable {
     return cluster.lostConnectionFor(workflow);
   }
 
+  void leaveSilentNodesPromptly() {
+    cluster.leaveSilentNodesPromptly();
+  }
+
   void useHttp1(int connections) {
     cluster.useHttp1(connections);
   }

@@ -146,6 +146,11 @@ public final class Stubs implements AutoCloseable {
     return callbacks.lostConnectionFor(workflow);
   }
 
+  /** See {@link AnyNode#leaveSilentNodesPromptly}. */
+  public void leaveSilentNodesPromptly() {
+    callbacks.leaveSilentNodesPromptly();
+  }
+
   /** From now on, posts its answers over this many connections of HTTP/1.1. */
   public void useHttp1(int connections) {
     callbacks.useHttp1(connections);

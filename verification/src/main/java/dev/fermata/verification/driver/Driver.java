@@ -79,6 +79,11 @@ public final class Driver implements AutoCloseable {
     return nodes.lostConnectionFor(workflow);
   }
 
+  /** See {@link AnyNode#leaveSilentNodesPromptly}. */
+  public void leaveSilentNodesPromptly() {
+    nodes.leaveSilentNodesPromptly();
+  }
+
   public void record(Event event) {
     history.accept(event);
   }

@@ -107,6 +107,11 @@ public final class AnyNode implements AutoCloseable {
     lanes.stream().map(lane -> lane.useHttp1(each)).toList().forEach(opening -> opening.await());
   }
 
+  /** From now on it leaves a silent node about as soon as the Java client does. */
+  public void leaveSilentNodesPromptly() {
+    lanes.forEach(lane -> lane.context.runOnContext(_ -> lane.links.forEach(Link::leavePromptly)));
+  }
+
   /** Sends a request until some node gives a definite answer other than "overloaded". */
   public CompletableFuture<Response> send(Request request) {
     return start(request, true);

@@ -25,7 +25,10 @@ final class Link {
   static final long TICK_MILLIS = 100;
 
   /** Silence is counted in ticks, so that a pause of this process is not held against the node. */
-  private static final int MAX_SILENT_TICKS = 7;
+  private static final int USUAL_SILENT_TICKS = 7;
+
+  /** That is 300 to 400 ms, which is a little longer than the Java client waits. */
+  private static final int PROMPT_SILENT_TICKS = 3;
 
   /** A node that has thousands of requests to read gets longer; moving them would only add load. */
   private static final int REQUESTS_A_TICK = 1000;
@@ -47,6 +50,7 @@ final class Link {
   /** If set, requests go through this, and the connection only pings. */
   private @Nullable HttpClientAgent pool;
 
+  private int maxSilentTicks = USUAL_SILENT_TICKS;
   private boolean suspect;
   private int silentTicks;
   private int failedProbes;
@@ -94,6 +98,10 @@ final class Link {
     return response.status() == LOST.status();
   }
 
+  void leavePromptly() {
+    maxSilentTicks = PROMPT_SILENT_TICKS;
+  }
+
   void sendThrough(HttpClientAgent other) {
     pool = other;
   }
@@ -130,8 +138,8 @@ final class Link {
     if (waiting.isEmpty() && !suspect) {
       silentTicks = 0;
     } else if (++silentTicks
-        > MAX_SILENT_TICKS + (int) graceTicks + waiting.size() / REQUESTS_A_TICK) {
-      graceTicks += suspect ? 0 : MAX_SILENT_TICKS + graceTicks;
+        > maxSilentTicks + (int) graceTicks + waiting.size() / REQUESTS_A_TICK) {
+      graceTicks += suspect ? 0 : maxSilentTicks + graceTicks;
       lose(connection());
     } else if (silentTicks > 1 || suspect) {
       connection().compose(open -> open.ping(Buffer.buffer(new byte[8]))).onSuccess(_ -> heard());
