@@ -53,7 +53,7 @@ final class ControlLeader implements Server {
     this.log = log;
     this.view = view;
     this.heartbeats = new HeartbeatTable(view, rebuildAfterMillis, loop.timings().control());
-    this.outliers = new OutlierDetector(view, loop.timings());
+    this.outliers = new OutlierDetector(view, loop.timings(), rebuildAfterMillis);
     this.splitter = new AutoSplitter(heartbeats);
     this.loop = loop;
     this.electedAtMillis = loop.millis();
@@ -216,7 +216,8 @@ final class ControlLeader implements Server {
     var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
     edits = new ArrayList<>();
     splitter.enterInto(draft, loop.millis());
-    var planner = new RebalancePlanner(draft, heartbeats, heartbeats::isLeaderless);
+    var planner =
+        new RebalancePlanner(draft, heartbeats, heartbeats::isLeaderless, outliers::staysSlow);
     if (heartbeats.expectsMoreNodes()) {
       planner.repair();
     } else {

@@ -55,12 +55,17 @@ final class OutlierDetector {
 
     /** How long the node has been healthy, since the verdict last changed. */
     long healthyMillis;
+
+    /** How long it has been set aside under this leader. */
+    long asideMillis;
   }
 
   private final Map<String, NodeStatus> statuses = new HashMap<>();
   private final Timings timings;
+  private final long replaceAfterMillis;
 
-  OutlierDetector(View view, Timings timings) {
+  OutlierDetector(View view, Timings timings, long replaceAfterMillis) {
+    this.replaceAfterMillis = replaceAfterMillis;
     this.timings = timings;
     for (var node : view.getNodesList()) {
       statusOf(node.getId()).verdict = node.hasSlow() ? node.getSlow() : null;
@@ -100,6 +105,12 @@ final class OutlierDetector {
     return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
   }
 
+  /** Whether the node has been set aside for as long as a dead one is waited for. */
+  boolean staysSlow(String node) {
+    var status = statuses.get(node);
+    return status != null && status.verdict != null && status.asideMillis >= replaceAfterMillis;
+  }
+
   /**
    * Notes which process a node runs, and forgets the relapses of an earlier one. A new process is
    * often slow at first, so each restart would otherwise double the cool-down.
@@ -113,7 +124,7 @@ final class OutlierDetector {
   }
 
   /**
-   * Evaluates one round, and returns whether a verdict has changed.
+   * Evaluates one round, and returns whether a verdict has changed, or has just lasted too long.
    *
    * @param reports the measurements of the nodes that have reported recently
    */
@@ -136,13 +147,16 @@ final class OutlierDetector {
       boolean healthy = status.points <= POINTS_FOR_A_BAD_ROUND;
       status.healthyMillis = healthy ? status.healthyMillis + timings.control().heartbeatMillis : 0;
       if (status.verdict != null) {
-        changed |= releaseIfHealthy(node, status);
+        boolean stayedSlow = staysSlow(node);
+        status.asideMillis += timings.control().heartbeatMillis;
+        changed |= releaseIfHealthy(node, status) || staysSlow(node) != stayedSlow;
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
         var cause = causeOf(worst, report.getValue(), sorted);
         if (cause.getIndicator() == Indicator.STEAL && !successorsHaveTime(node, reports, view)) {
           continue;
         }
         status.verdict = cause;
+        status.asideMillis = 0;
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(status.verdict));
         changed = true;
       } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Plans moves of replicas: first off nodes that are lost, full or draining, then towards distinct
- * zones and an even load. The control group follows the shards: see {@link ControlPlacement}. Each
- * move copies a shard, so only a few run at a time.
+ * Plans moves of replicas: first off nodes that are lost, full or draining, and off those that stay
+ * slow while others are empty, then towards distinct zones and an even load. The control group
+ * follows the shards: see {@link ControlPlacement}. Each move copies a shard, so only a few run at
+ * a time.
  */
 final class RebalancePlanner {
   /** Tells which nodes have saved which versions of the view. */
@@ -32,12 +34,18 @@ final class RebalancePlanner {
   private final List<GroupInfo> beforePlanning;
   private final int maxMoves;
   private final IntPredicate isLeaderless;
+  private final Predicate<String> staysSlow;
 
   RebalancePlanner(ViewBuilder draft, SavedViews savedViews) {
-    this(draft, savedViews, _ -> false);
+    this(draft, savedViews, _ -> false, _ -> false);
   }
 
-  RebalancePlanner(ViewBuilder draft, SavedViews savedViews, IntPredicate isLeaderless) {
+  RebalancePlanner(
+      ViewBuilder draft,
+      SavedViews savedViews,
+      IntPredicate isLeaderless,
+      Predicate<String> staysSlow) {
+    this.staysSlow = staysSlow;
     this.isLeaderless = isLeaderless;
     this.draft = draft;
     this.savedViews = savedViews;
@@ -185,12 +193,31 @@ final class RebalancePlanner {
       return voters.size() > layout.size(group) ? shrunk(group) : grown(group);
     }
     for (var voter : byNeedToLeave(group)) {
-      var spare = spareFor(group, voter).filter(node -> isBetter(group, node, voter));
+      var spare =
+          reliefFor(group, voter)
+              .or(() -> spareFor(group, voter).filter(node -> isBetter(group, node, voter)));
       if (spare.isPresent()) {
         return Optional.of(replaced(group, voter, spare.get()));
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * A node with room to spare, in the place of one that stays slow. The slow node's leads have gone
+   * to followers, which have leads of their own. They move on once they have a place.
+   */
+  private Optional<String> reliefFor(int group, String voter) {
+    if (group == Groups.CONTROL || !staysSlow.test(voter) || !areUp(without(group, voter))) {
+      return Optional.empty();
+    }
+    var others = without(group, voter);
+    Predicate<String> isSpare =
+        node ->
+            !layout.isFilled(node) && Views.isInService(draft.node(node)) && draft.hasRoom(node);
+    return layout
+        .bestBeside(group, others, isSpare.and(node -> mayJoin(group, node)))
+        .filter(spare -> layout.crowding(spare, others) <= layout.crowding(voter, others));
   }
 
   /** The control group moves only to voters that are covered, unless some voter has to leave. */
@@ -271,6 +298,7 @@ final class RebalancePlanner {
     int lessCrowded = layout.crowding(voter, others) - layout.crowding(spare, others);
     boolean improves =
         group != Groups.CONTROL
+            && !draft.node(spare).hasSlow()
             && layout.improves(group, voter, spare)
             && !startsAChase(group, voter, spare);
     return draft.node(voter).getUp()

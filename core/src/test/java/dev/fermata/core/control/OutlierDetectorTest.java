@@ -17,10 +17,28 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutlierDetectorTest {
+  private static final long REPLACE_AFTER_MILLIS = 20_000;
+
+  @Test
+  void aNodeThatStaysSlowIsReportedOnceItHasDoneSoForLong() {
+    var slow = Slowness.newBuilder().setIndicator(Indicator.SYNC).setValue(900).setUsual(2);
+    var view = View.newBuilder().addNodes(NodeInfo.newBuilder().setId("a").setSlow(slow)).build();
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
+    var sync = Measurement.newBuilder().setIndicator(Indicator.SYNC).setValue(900).build();
+
+    long rounds = REPLACE_AFTER_MILLIS / Timings.DEFAULT.control().heartbeatMillis;
+    for (int round = 1; round <= rounds + 1; round++) {
+      assertThat(detector.judge(Map.of("a", List.of(sync)), view)).isEqualTo(round == rounds);
+      assertThat(detector.staysSlow("a")).isEqualTo(round >= rounds);
+    }
+  }
+
   @Test
   void aRestartForgetsTheRelapses() {
     var node = NodeInfo.newBuilder().setId("a").setRelapses(4).build();
-    var detector = new OutlierDetector(View.newBuilder().addNodes(node).build(), Timings.DEFAULT);
+    var detector =
+        new OutlierDetector(
+            View.newBuilder().addNodes(node).build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
 
     detector.onProcess("a", 7);
     detector.onProcess("a", 7);
@@ -34,10 +52,13 @@ class OutlierDetectorTest {
   void soDoesARestartThatOnlyTheNextLeaderSees() {
     var node = NodeInfo.newBuilder().setId("a").setRelapses(4).build();
     var view = View.newBuilder();
-    var first = new OutlierDetector(view.addNodes(node).build(), Timings.DEFAULT);
+    var first =
+        new OutlierDetector(view.addNodes(node).build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     first.onProcess("a", 7);
 
-    var next = new OutlierDetector(view.setNodes(0, first.judged(node)).build(), Timings.DEFAULT);
+    var next =
+        new OutlierDetector(
+            view.setNodes(0, first.judged(node)).build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     next.onProcess("a", 8);
 
     assertThat(next.judged(node).getRelapses()).isZero();
@@ -56,7 +77,7 @@ class OutlierDetectorTest {
       reports.put(id, List.of(steal.setValue(id.equals("a") ? 300 : 0).build()));
     }
     reports.keySet().forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id).setUp(true)));
-    var detector = new OutlierDetector(view.build(), Timings.DEFAULT);
+    var detector = new OutlierDetector(view.build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     for (int round = 0; round < 20; round++) {
       var _ = detector.judge(reports, view.build());
     }
@@ -70,7 +91,7 @@ class OutlierDetectorTest {
     var slow = Slowness.newBuilder().setIndicator(Indicator.SYNC).setValue(900).setUsual(2);
     var node = NodeInfo.newBuilder().setId("a").setSlow(slow).build();
     var view = View.newBuilder().addNodes(node).build();
-    var detector = new OutlierDetector(view, Timings.DEFAULT);
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
 
     for (int millis : new int[] {60_000, 3}) {
       var sync = Measurement.newBuilder().setIndicator(Indicator.SYNC).setValue(millis).build();
@@ -96,7 +117,7 @@ class OutlierDetectorTest {
       view.addNodes(NodeInfo.newBuilder().setId("busy" + n).setUp(true));
       reports.put("busy" + n, List.of());
     }
-    var detector = new OutlierDetector(view.build(), Timings.DEFAULT);
+    var detector = new OutlierDetector(view.build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     for (int round = 0; round < 20; round++) {
       var _ = detector.judge(reports, view.build());
     }

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Drain;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Moved;
 import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.view.Views;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The planner alone, with moves that finish as soon as they are ordered. */
 class PlacementTest implements RebalancePlanner.SavedViews {
   private View view = View.getDefaultInstance();
+  private Set<String> slow = Set.of();
   private int lanes;
   private int moves;
   private int maxAtOnce;
@@ -170,6 +173,47 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     assertThat(shards)
         .allSatisfy(shard -> assertThat(leaders).containsAll(shard.getReplicasList()));
     assertControlGroupIsCovered();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 3, 64", "40, 0, 9", "12, 3, 3"})
+  void aNodeThatStaysSlowIsReplacedByAnEmptyOne(int nodes, int zones, int shards) {
+    bootstrap(nodes, zones, shards, 3);
+    var leader = view.getGroups(1).getPreferredLeader();
+    long held = shardsOn(leader);
+    setAside(leader);
+    rebalance();
+
+    assertThat(shardsOn(leader)).isZero();
+    assertThat(moves).isLessThanOrEqualTo((int) held + 1); // The control group may follow.
+    assertThat(view.getGroupsList().stream().skip(1).map(GroupInfo::getPreferredLeader))
+        .doesNotHaveDuplicates();
+    assertFilled();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 9", "6, 12", "100, 64"})
+  void itKeepsItsReplicasIfNoNodeIsEmpty(int nodes, int shards) {
+    bootstrap(nodes, 3, shards, 3);
+    setAside(view.getGroups(1).getPreferredLeader());
+    rebalance();
+
+    assertThat(moves).isZero();
+  }
+
+  private void setAside(String id) {
+    slow = Set.of(id);
+    var verdict = Slowness.getDefaultInstance();
+    UnaryOperator<NodeInfo> judge =
+        node -> node.getId().equals(id) ? node.toBuilder().setSlow(verdict).build() : node;
+    edit(draft -> draft.editNodes(judge));
+  }
+
+  private long shardsOn(String node) {
+    return view.getGroupsList().stream()
+        .skip(1)
+        .filter(group -> group.getReplicasList().contains(node))
+        .count();
   }
 
   @Test
@@ -317,7 +361,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     var stuck = movingGroups();
     assertThat(stuck).hasSize(RebalancePlanner.MOVES_AT_ONCE);
 
-    edit(draft -> new RebalancePlanner(draft, this, stuck::contains).plan());
+    edit(draft -> new RebalancePlanner(draft, this, stuck::contains, _ -> false).plan());
     assertThat(movingGroups()).hasSize(2 * RebalancePlanner.MOVES_AT_ONCE);
   }
 
@@ -432,7 +476,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   private void rebalance() {
-    while (edit(draft -> new RebalancePlanner(draft, this).plan())) {
+    while (edit(draft -> new RebalancePlanner(draft, this, _ -> false, slow::contains).plan())) {
       var done = movingGroups().stream().map(this::moved).toList();
       moves += done.size();
       maxAtOnce = Math.max(maxAtOnce, done.size());
