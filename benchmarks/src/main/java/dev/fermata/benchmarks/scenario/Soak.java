@@ -27,9 +27,12 @@ import java.util.stream.Stream;
  * transaction takes it and its reservations out again.
  */
 final class Soak implements Scenario {
+  /** The first third is not judged. It must outlast the ten minutes for which ids are kept. */
   private static final Duration USUAL = Duration.ofMinutes(30);
+
   private static final List<String> SHORT_RETENTIONS =
       List.of("--journal-retention", "5s", "--outcome-retention", "20s");
+  private static final List<String> SHORT_FEED = List.of("--change-retention", "45s");
   private static final int SAMPLES = 60;
 
   /** Without purging, the last third of a run would hold 1.67 times as much as the middle one. */
@@ -44,7 +47,7 @@ final class Soak implements Scenario {
 
   @Override
   public void run(Terms terms, Scorecard card) throws IOException {
-    var setup = terms.setup().with(Soak::withShortRetentions);
+    var setup = terms.setup().with(plan -> withFlags(withShortRetentions(plan), SHORT_FEED));
     try (var rig = Rig.start(setup, Example.TIDEWELL)) {
       var load = terms.load();
       load.traffic().tune(rig.stubs());
@@ -52,6 +55,9 @@ final class Soak implements Scenario {
       market.useTimedIds();
       market.onCommit((purchase, order) -> ship(rig.driver(), purchase, order));
       long length = Await.micros(terms.duration().orElse(USUAL));
+      if (length < Await.micros(USUAL)) {
+        card.say("In a run this short, the logs and the ids may not have reached their full size.");
+      }
       var time = new Window(rig.now(), rig.now() + length);
       var trading = market.trade(load.rate(), time);
 
@@ -100,8 +106,11 @@ final class Soak implements Scenario {
   }
 
   static Plan withShortRetentions(Plan plan) {
-    return plan.nodeFlags(
-        Stream.concat(plan.nodeFlags().stream(), SHORT_RETENTIONS.stream()).toList());
+    return withFlags(plan, SHORT_RETENTIONS);
+  }
+
+  private static Plan withFlags(Plan plan, List<String> flags) {
+    return plan.nodeFlags(Stream.concat(plan.nodeFlags().stream(), flags.stream()).toList());
   }
 
   private static void ship(Driver driver, Purchase purchase, Status order) {

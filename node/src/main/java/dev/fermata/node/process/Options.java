@@ -161,9 +161,8 @@ final class Options {
 
   /**
    * Bounds the disk that outcomes take in a peak. What it saves was not measured. It is off because
-   * an outcome that goes early frees its id, so a client's late repeat commits again. Turn it on if
-   * a peak could fill the disk, and no client repeats a request after two minutes. See
-   * journal/limits/T14-ids-after-the-retention.md.
+   * outcomes then go before their time, and a late repeat gets 410 in place of its outcome. Turn it
+   * on if a peak could fill the disk. See journal/limits/T14-ids-after-the-retention.md.
    */
   @Option(
       names = "--outcome-retention-bytes",
