@@ -50,6 +50,18 @@ class QueuedCallsTest {
   }
 
   @Test
+  void itsFirstSecondsAreAsQuickAsTheLaterOnes() {
+    var trade = new Trade(Fleet.founded(1, 3, 3, 3), ServiceSettings.of(SHOP));
+    trade.connections = 18;
+    trade.serviceMillis = () -> 20;
+    trade.offer("buy", 200, 2_000);
+    trade.offer("buy", 1_250, 2_000);
+
+    assertThat(trade.commitsSince(3_000)).as("the pool allows 490").isGreaterThan(440);
+    assertThat(trade.slowestAckSince(0)).isLessThan(200);
+  }
+
+  @Test
   void aServiceThatIsOnlySlowerOrUnevenGetsNoStartRefused() {
     var trade = new Trade(Fleet.founded(2, 3, 3, 3), ServiceSettings.of(SHOP));
     trade.offer("buy", 100, 2_000);

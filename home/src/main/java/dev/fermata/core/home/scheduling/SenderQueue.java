@@ -47,6 +47,12 @@ final class SenderQueue {
 
   private static final double SLOWEST_DRAIN = 0.9;
 
+  /**
+   * A queue shows only two rounds after the starts that have built it. So even without one, starts
+   * come at most this much faster than the best rate so far, as in TCP's slow start.
+   */
+  private static final double RISE = 1.5;
+
   /** A queue is drained within this many round trips, each from a start to its post. */
   private static final int ROUND_TRIPS_TO_DRAIN = 3;
 
@@ -104,6 +110,9 @@ final class SenderQueue {
   private @Nullable Trial trial;
   private boolean wasLate;
 
+  /** Whether its posts come so soon, and may be so little late, that a slow start is over soon. */
+  private boolean isUrgent;
+
   /** In starts a millisecond, as of {@link #pacedAt}. The pace is 0 if there is none. */
   private double pace;
 
@@ -143,7 +152,9 @@ final class SenderQueue {
   /** The least time between two starts, or 0. */
   double gapMillis(long now) {
     if (!isPacing(now)) {
-      return 0;
+      boolean risesSlowly = isUrgent && now - roundBeganAt < timings.permitMillis;
+      double leastRate = (double) STARTS_IN_A_RATE / timings.permitMillis;
+      return risesSlowly ? 1 / Math.max(RISE * bestRate, leastRate) : 0;
     }
     double doublings = (now - pacedAt) / doublingMillis;
     double square = doublings * doublings;
@@ -176,6 +187,7 @@ final class SenderQueue {
         Math.max(
             Math.max(PART_OF_TIMEOUT * timeoutMillis, PART_OF_OWN_TIME * own.age),
             Math.min(2 * spread.deviation, hidden));
+    isUrgent = own.age + allowed < timings.floodedWaitMillis;
     boolean late = round.age - own.age > allowed;
     if (late && wasLate && bestRate > 0) {
       drain(now, round, rate, own.age);
