@@ -151,6 +151,11 @@ def activities(start, end, mine, slow):
     print('us each:', top(sum(lane.spent(between(start, end)) for lane in lanes), 22, mine.sum() * 1e3))
 
 
+def saves(start, end, mine, slow):
+    spent = sum(lane.spent(between(start, end)) for lane in lanes)
+    print('saves, ns each:', top(spent * np.array([name == 'save' or name.startswith('s-') for name in names + ['']]), 8, mine.sum()))
+
+
 def long_turns(start, end, mine, slow):
     spent, total, off = 0, 0, 0
     for lane in lanes:

@@ -50,6 +50,9 @@ sub('Lane', 'relayNetwork.receive(node, packet);', during('packet.getBodyCase().
 sub('Applier', 'machine().save();', during('"save"'),
     'proposal.applied().accept(running.apply(proposal.command()));', during('"apply"'),
     'running.apply(parse(command));', during('"follower-applies"'))
+for name, parts in ('space/Space', 'channels holds recent settled'), ('machine/Home', 'attempts retention'), ('WorkflowTable', 'cache unindexed histories'):
+    for part in parts.split():
+        sub(name, part + '.save();', during('"s-%s"' % part))
 sub('AlignedTimer', 'task.run();', during('"tick"'))
 sub('admission/Task', 'once.accept(permit);', during('flow.queue.priority.label()'))
 sub('DiskThread', 'operation.accept(items);', during('"sync"'), 'afterBatch.accept(began);', during('"rest"'))

@@ -1,4 +1,5 @@
 # gap=MS: starts are served in passes, so far apart, after the turn's writes. n=N: so many in one turn.
+# adapt=MS: that number doubles in this time while starts stay behind, and else shrinks at a quarter of the speed.
 # lazy: what a pass writes waits for the next turn's writes.
 sub('LaneScheduler', '    if (queue.priority.mayRest() && tenant.isResting()) {', '''
     boolean gated = queue.priority == Priority.START && Trace.on("gap");
@@ -10,6 +11,9 @@ sub('LaneScheduler', '    if (queue.priority.mayRest() && tenant.isResting()) {'
     '  private void yieldToLoop() {', '''
   private long startsLeft, passBeganAt;
   private boolean passIsDue, inPass;
+  private final double[] perTurn = {4, 4};
+  private double credit;
+  private long adaptedAt;
 
   private void passSoon() {
     if (!passIsDue) {
@@ -18,6 +22,15 @@ sub('LaneScheduler', '    if (queue.priority.mayRest() && tenant.isResting()) {'
         long now = loop.millis();
         passBeganAt = inPass ? passBeganAt : now;
         startsLeft = Trace.value("n", 1000);
+        if (Trace.on("adapt")) {
+          double seconds = Math.min(now - adaptedAt, 50) / (double) Trace.value("adapt", 1000);
+          adaptedAt = now;
+          int at = Trace.value("gap", 0) > 0 ? 1 : 0;
+          boolean behind = now - passBeganAt > 25;
+          perTurn[at] = Math.max(1, perTurn[at] * Math.pow(2, behind ? seconds : -seconds / 4));
+          startsLeft = (long) (credit += perTurn[at]);
+          credit -= startsLeft;
+        }
         if (Trace.on("lazy")) loop.lazy();
         while (waiting > 0 && startsLeft > 0 && serveOne(now, false)) {}
         inPass = startsLeft == 0 && waiting > 0;

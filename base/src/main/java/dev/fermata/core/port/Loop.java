@@ -61,6 +61,13 @@ public interface Loop {
   /** How long tasks have recently had to wait to be run, which measures overload. */
   long lagMillis();
 
+  /**
+   * Whether the node's lanes have so little time to spare that larger batches shorten its waits.
+   */
+  default boolean isBusy() {
+    return false;
+  }
+
   /** Estimates when the input of the running task reached the node, before it was queued. */
   default long arrivalWallMillis() {
     return wallMillis() - lagMillis();

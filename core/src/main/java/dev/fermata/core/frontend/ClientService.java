@@ -7,6 +7,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
+import dev.fermata.core.admission.StartGroups;
 import dev.fermata.core.backup.Backups;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.port.Loop;
@@ -61,6 +62,7 @@ public final class ClientService {
   private final LaneScheduler scheduler;
   private final Party party;
   final Door door;
+  private final StartGroups groups;
   final ProgramLoader programLoader;
   final Supervisor supervisor;
   private final Snapshots snapshots;
@@ -87,6 +89,7 @@ public final class ClientService {
     this.scheduler = scheduler;
     this.party = party;
     this.door = new Door(loop, scheduler);
+    this.groups = new StartGroups(loop);
     this.programLoader = programLoader;
     this.supervisor = supervisor;
     this.snapshots = snapshots;
@@ -123,8 +126,20 @@ public final class ClientService {
   /** Calls {@code next} once its home has room for a start, or answers with a refusal. */
   public void admit(Arrival arrival, Consumer<Outcome<Status>> then, Consumer<ClientStart> next) {
     if (mayAskAbout(arrival.id(), then)) {
-      new ClientStart(this, arrival, then, next).arrive(arrival);
+      Runnable arrive = () -> new ClientStart(this, arrival, then, next).arrive(arrival);
+      if (mayWaitForAGroup(arrival)) {
+        groups.add(arrive);
+      } else {
+        arrive.run();
+      }
     }
+  }
+
+  /** A transaction's client waits for its commit, and a trigger paces its runs itself. */
+  private boolean mayWaitForAGroup(Arrival arrival) {
+    return party == Party.CLIENTS
+        && !arrival.type().equals(Program.TRANSACTION)
+        && !Flows.isLarge(arrival.input().size());
   }
 
   /** Starts a workflow, and answers once it is durable. */

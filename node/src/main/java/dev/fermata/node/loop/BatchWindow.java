@@ -24,6 +24,9 @@ public final class BatchWindow {
 
   private static final double HIGH_USE = 0.52;
 
+  /** Above this use, a task waits for its lane more than twice as long as it runs. */
+  private static final double NEARLY_FULL_USE = 2 / 3.0;
+
   /** The longest window for a turn. */
   private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(250);
 
@@ -60,6 +63,7 @@ public final class BatchWindow {
   private volatile long turnNanos;
   private volatile long syncNanos;
   private volatile long writeDelayMillis;
+  private volatile boolean nearlyFull;
 
   public BatchWindow() {
     this(1);
@@ -96,11 +100,17 @@ public final class BatchWindow {
         Math.clamp(MIN_TURNS_IN_A_SYNC * queueing, MIN_TURNS_IN_A_SYNC, MAX_TURNS_IN_A_SYNC);
     syncNanos = (long) (turns * turnNanos);
     writeDelayMillis = (long) (MAX_WRITE_DELAY_MILLIS * share);
+    nearlyFull = share > 0 && use > (nearlyFull ? HIGH_USE : NEARLY_FULL_USE);
   }
 
   /** Whether the lanes have been busy for a while. Any thread may ask. */
   public boolean isOpen() {
     return turnNanos > 0;
+  }
+
+  /** It stays so at a somewhat lower use, since what is done about it lowers the use. */
+  boolean isNearlyFull() {
+    return nearlyFull;
   }
 
   /** The least time from the beginning of one turn to that of the next. */

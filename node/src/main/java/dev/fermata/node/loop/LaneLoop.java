@@ -222,6 +222,11 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   }
 
   @Override
+  public boolean isBusy() {
+    return batchWindow.isNearlyFull();
+  }
+
+  @Override
   public long millis() {
     return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
   }

@@ -43,6 +43,17 @@ class BatchWindowTest {
   }
 
   @Test
+  void aNodeStaysNearlyFullAtAUseThatWouldNotMakeItSo() {
+    after(50, 0.6);
+    assertThat(batchWindow.isNearlyFull()).isFalse();
+    after(50, 0.8);
+    after(50, 0.6);
+    assertThat(batchWindow.isNearlyFull()).isTrue();
+    after(50, 0.45);
+    assertThat(batchWindow.isNearlyFull()).isFalse();
+  }
+
+  @Test
   void spareCoresShortenTheWindowButNotTheWriteDelay() {
     var roomy = new BatchWindow(4);
     for (int look = 0; look < 50; look++) {

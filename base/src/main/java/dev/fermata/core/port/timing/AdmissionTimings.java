@@ -5,6 +5,9 @@ public final class AdmissionTimings extends TimingGroup {
   /** An overload is logged as over once a lane has refused nothing for this long. */
   public static final long QUIET_REFUSALS_MILLIS = 1_000;
 
+  /** How far apart a busy node's groups of starts are. A start waits for half of it on average. */
+  public static final long START_GROUP_MILLIS = 50;
+
   /** How long queued work may run before the loop returns to its sockets, and so to replication. */
   public final long timeSliceMicros = vary(1_000);
 

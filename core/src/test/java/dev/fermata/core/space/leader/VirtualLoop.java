@@ -18,6 +18,7 @@ public final class VirtualLoop implements Loop {
   private final Random random;
   private long now;
   private long lagMillis;
+  private boolean busy;
 
   public VirtualLoop(long seed) {
     random = new Random(seed);
@@ -25,6 +26,15 @@ public final class VirtualLoop implements Loop {
 
   public void setLagMillis(long millis) {
     lagMillis = millis;
+  }
+
+  public void setBusy(boolean isBusy) {
+    busy = isBusy;
+  }
+
+  @Override
+  public boolean isBusy() {
+    return busy;
   }
 
   /** Lets time pass inside a task. The timers that fall due meanwhile are late. */
