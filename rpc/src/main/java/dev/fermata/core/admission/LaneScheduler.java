@@ -281,8 +281,9 @@ public final class LaneScheduler {
   }
 
   /**
-   * About how long a prepare or a check has lately waited for this lane. Holding back this lane's
-   * own starts does nothing against those of other homes, so they are told.
+   * About how long prepares and checks have lately waited for this lane. Holding back its own
+   * starts does nothing against those of other homes, so they are told. Lag counts only beside a
+   * queue, since alone it may have a cause that fewer starts would not cure.
    */
   public long commitWaitMillis() {
     return (long) commitWaitMillis;
@@ -371,7 +372,8 @@ public final class LaneScheduler {
 
   private void followLimit(long now) {
     if (limit.step(now, loop.lagMillis(), shares.areSeveralInUse())) {
-      long sample = TURNS_OF_A_PREPARE * loop.lagMillis() + delayMillis(Priority.COMMIT);
+      long queued = delayMillis(Priority.COMMIT);
+      long sample = queued + Math.min(queued, TURNS_OF_A_PREPARE * loop.lagMillis());
       double weight = Math.min(1, (double) (now - commitWaitAt) / timings.permitMillis);
       commitWaitMillis += weight * (sample - commitWaitMillis);
       commitWaitAt = now;

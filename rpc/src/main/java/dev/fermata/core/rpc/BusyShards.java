@@ -35,7 +35,10 @@ public final class BusyShards {
   private final Map<Integer, Report> reports = new TreeMap<>();
   private LongSupplier ownWaitMillis = () -> 0;
 
-  /** The mean wait on other lanes. A lane that hears of none holds back its starts by itself. */
+  /**
+   * The mean wait on other lanes. It begins high, so that a lane which hears of none is never busy
+   * to itself.
+   */
   private double elsewhereMillis;
 
   private List<Integer> shards = List.of();

@@ -7,6 +7,7 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
@@ -70,6 +71,25 @@ class BusyShardTest {
     trade(() -> any(keys), () -> any(ofTheShard));
 
     expectShortWaitsAndLittleLoss();
+  }
+
+  /** As when another team's programs keep blocking its lane. */
+  @Test
+  void aShardThatIsLateWhateverItsLoadHoldsNoStartBack() {
+    var leader = fleet.view().getGroups(Groups.ofShard(BUSY_SHARD)).getPreferredLeader();
+    open();
+    for (var loop : fleet.node(leader).loops()) {
+      for (long at = 0; at < CALM_MILLIS + RUSH_MILLIS; at += 60) {
+        fleet.scheduler.after(at, loop::pause);
+        fleet.scheduler.after(at + 20, loop::resume);
+      }
+      loop.setLagMillis(20);
+    }
+    offer(false, 2 * OTHERS, 0, () -> any(keys), () -> any(keys));
+    fleet.awaitThat("all end", () -> open == 0);
+
+    assertThat(those(it -> it.refused)).isEmpty();
+    assertThat(now()).isLessThan(CALM_MILLIS + RUSH_MILLIS + 2 * APPROVAL_MILLIS);
   }
 
   /** The shard can commit well over a hundred a second. */

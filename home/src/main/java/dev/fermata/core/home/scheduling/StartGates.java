@@ -14,8 +14,11 @@ import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.HomeRequest;
+import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Start;
+import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
@@ -122,8 +125,9 @@ public final class StartGates implements LeaderTask {
     }
     for (var part : append.getPartsList()) {
       if (busy.contains(part.getShard())) {
-        boolean wasForeseen = scheduler.showsAtFirst(append.getWorkflow(), Flows.of(part));
-        of(type).feedOf(part.getShard(), commitsAt(part.getShard())).attempted(wasForeseen);
+        of(type)
+            .feedOf(part.getShard(), commitsAt(part.getShard()))
+            .attempted(isForeseen(part, append));
       }
     }
     var held = Set.copyOf(append.getHeldCallsList());
@@ -135,6 +139,24 @@ public final class StartGates implements LeaderTask {
         of(type).held(call.getService(), call.getTimeoutMillis());
       }
     }
+  }
+
+  /**
+   * Whether a trial of the first step would have shown this part. Only the first channel of that
+   * step is remembered, so all channels with its name are taken to be read beside it.
+   */
+  private boolean isForeseen(Part part, Append append) {
+    var flow = scheduler.flowOfParked(append.getWorkflow());
+    return flow.isEmpty()
+        || append.getPartsList().stream()
+            .flatMap(StartGates::channelsReadIn)
+            .filter(channel -> ChannelHashes.of(channel) == flow.getAsInt())
+            .anyMatch(
+                first -> channelsReadIn(part).anyMatch(it -> it.getName().equals(first.getName())));
+  }
+
+  private static Stream<ChannelId> channelsReadIn(Part part) {
+    return part.getClaimsList().stream().map(claim -> claim.getPattern().getChannel());
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -173,10 +174,12 @@ public final class WorkflowScheduler implements LeaderTask {
     return ageMillis > loop.timings().admission().sleeperMillis;
   }
 
-  /** Whether a trial of the workflow's first step would have come to this flow's channel. */
-  boolean showsAtFirst(String id, int flow) {
+  /** The flow that a workflow had when it last parked. Empty if it is still in its first step. */
+  OptionalInt flowOfParked(String id) {
     var workflow = workflows.findInMemory(id);
-    return workflow == null || workflow.isNew() || workflow.flow() == flow;
+    return workflow == null || workflow.isNew()
+        ? OptionalInt.empty()
+        : OptionalInt.of(workflow.flow());
   }
 
   /** Null unless the workflow is assigned. */
