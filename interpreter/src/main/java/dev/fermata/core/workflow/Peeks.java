@@ -147,9 +147,10 @@ final class Peeks {
     }
     if (interpreter.conversation().mayHoldAReply(match, finding)) {
       seen.setReplyTo(interpreter.conversation().admit(branch, match, finding, dates));
-    }
-    if (seen.getReplyTo() > 0) {
-      calls.updateMemo(keyOfTheDate(peek), Dates.latest(dates).toByteString());
+      // What is data for this retry may be a reply for one that goes further back.
+      if (seen.getReplyTo() > 0 || interpreter.conversation().guard().followsARetriedSaying()) {
+        calls.updateMemo(keyOfTheDate(peek), Dates.latest(dates).toByteString());
+      }
     }
   }
 

@@ -246,9 +246,14 @@ public final class ReplyGuard {
       data.noteTakes(match, finding, journal.position());
     } else {
       boolean passes =
-          data.isTheCause(match) && dates.stream().noneMatch(spans::earlierOnesMayHold);
+          data.precedesAllQuestions(match) && dates.stream().noneMatch(spans::earlierOnesMayHold);
       refuseIf(!passes, isStale, branch, "a tuple on " + match.subject());
     }
+  }
+
+  /** Whether the journal has been cut, and the run has said something before this point. */
+  boolean followsARetriedSaying() {
+    return state.hasDoubt() && interpreter.outputs().hash() != 0;
   }
 
   /** Must precede each read of the space. */
@@ -258,9 +263,10 @@ public final class ReplyGuard {
     }
   }
 
-  /** Whether the run must know when the tuples were put that it reads now. */
-  boolean needsDates() {
-    return isGuarding() && (isBehind() || spans.exist());
+  /** Whether the run must know when the tuples were put that this match finds. */
+  boolean needsDates(Wait.Matching match) {
+    return isGuarding()
+        && (isBehind() || (spans.exist() && match.mayCarryAReply() && !data.isAtData(match)));
   }
 
   /**
@@ -367,11 +373,10 @@ public final class ReplyGuard {
   }
 
   private void noteCut(@Nullable RetryTerms terms) {
-
     long said = interpreter.outputs().hash();
-    boolean unsays =
-        said != state.getSaid()
-            && (terms == null || !(terms.getAskedNobody() || terms.getWaived()));
+    boolean cutsWords = said != state.getSaid() && (terms == null || !terms.getWaived());
+    // What has asked nobody need not be said again. But the new run may wait for a reply to it.
+    boolean unsays = cutsWords && (terms == null || !terms.getAskedNobody());
     boolean wasBehind = isInDoubt();
     if (terms == null && (unsays || state.getWaits() != 0)) {
       addMark(state.getSaid() + state.getRead(), true);
@@ -391,7 +396,7 @@ public final class ReplyGuard {
       boolean knowsData =
           terms != null
               && (terms.hasPosition() || (wasBehind && state.getDoubt().getKnowsDataChannels()));
-      var doubt = state.getDoubtBuilder().setSaidAtCut(said).setKnowsDataChannels(knowsData);
+      var doubt = state.getDoubtBuilder().setKnowsDataChannels(knowsData);
       if (firstUnsaid != null) {
         noteOlderMessages(doubt);
         spans.open(firstUnsaid, wasBehind);
@@ -400,7 +405,7 @@ public final class ReplyGuard {
       if (terms != null && terms.hasPosition()) {
         doubt.clearOldReads().addAllOldReads(terms.getOldReadsList());
       }
-      if (terms != null && terms.hasPosition() && unsays) {
+      if (terms != null && terms.hasPosition() && cutsWords) {
         spans.closeAt(terms.getPosition());
       }
     }

@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * before it. A new price always has such a date.
  */
 record RetryData(Interpreter interpreter, ConversationState.Builder state) {
-  /** Whether the retry has begun at this look, which had found nothing before a word was said. */
-  boolean isTheCause(Wait.Matching match) {
-    return doubt().hasCause() && doubt().getCause() == match.digest() && said() == 0;
+  /**
+   * Whether nothing that the last retry has unsaid can have asked for what this match finds. The
+   * retry has begun at this look before a word was said, or the run before it had never listened.
+   */
+  boolean precedesAllQuestions(Wait.Matching match) {
+    return (doubt().hasCause() && doubt().getCause() == match.digest() && said() == 0)
+        || (doubt().getAskedNobody() && said() == doubt().getSaidAtCut());
   }
 
   /**
@@ -35,10 +39,12 @@ record RetryData(Interpreter interpreter, ConversationState.Builder state) {
 
   /** Whether a retry reads this before it has said anything, as the run before it did. */
   boolean isReadAgain(Wait.Matching match, Finding finding) {
-    return isOnData(match)
-        && said() == doubt().getSaidAtCut()
-        && !wasEmpty(match)
-        && !mayHaveBeenAwaited(match, finding);
+    return isAtData(match) && !mayHaveBeenAwaited(match, finding);
+  }
+
+  /** The same, whatever it may find. */
+  boolean isAtData(Wait.Matching match) {
+    return isOnData(match) && said() == doubt().getSaidAtCut() && !wasEmpty(match);
   }
 
   /** Notes what the run takes as data at this event. */
@@ -92,6 +98,10 @@ record RetryData(Interpreter interpreter, ConversationState.Builder state) {
     if (isFresh) {
       doubt.clearDataChannels().clearEmptyLooks();
     }
+    if (isFresh || said() != doubt.getSaidAtCut()) {
+      doubt.setAskedNobody(isFresh && terms != null && terms.getAskedNobody());
+    }
+    doubt.setSaidAtCut(said());
     if (terms == null) {
       return;
     }

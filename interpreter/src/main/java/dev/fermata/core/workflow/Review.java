@@ -128,7 +128,10 @@ public final class Review {
     }
     for (var change : compared.changes.tailMap(drained(), true).entrySet()) {
       if (change.getValue().hasTimedOut()) {
-        return retry(change.getKey()); // The wait missed a commit, and nobody knows of its timeout.
+        // The wait missed a commit, and nobody knows of its timeout. So no message is for that.
+        var ruling = retry(change.getKey());
+        ruling.getRetryBuilder().getTermsBuilder().clearMessages();
+        return ruling;
       }
     }
     if (refreshed != null) {

@@ -77,7 +77,7 @@ record SpaceReader(Interpreter interpreter, Branch branch, Wait.Matching match, 
     // A guess does not say when its tuple was put, so it would count as a reply.
     boolean mayHearAReply = interpreter.conversation().hasSpoken() && match.mayCarryAReply();
     channels().pageCache().allowGuesses(!mayHearAReply);
-    channels().pageCache().askForDates(interpreter.conversation().guard().needsDates());
+    channels().pageCache().askForDates(interpreter.conversation().guard().needsDates(match));
     boolean wasBlocked = branch.wasBlocked;
     channels().pageCache().readLinearizably(wasBlocked && isAboutToBePassed());
     var finding = channels().match(match.wants(), fit);

@@ -103,8 +103,36 @@ final class Retries {
     flow.call(MAIL, new Text("please"));
     while (flow.read(LEASE).cents() == 0) {
       flow.sleep(HOUR);
+      flow.count(RATE);
+      flow.sleep(HOUR);
     }
     return how.text().equals("ignores") ? 0 : price.cents();
+  }
+
+  /** Only a dear order waits for the yes. */
+  @Workflow
+  static long asksAnyway(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.call(MAIL, new Text("please"));
+    flow.sleep(HOUR);
+    if (price.cents() > 1_000) {
+      var _ = flow.take(OK);
+    }
+    return price.cents();
+  }
+
+  /** It sees the approver's record only by a peek, once its pin has failed. */
+  @Workflow
+  static long peeksAtARecord(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.call(MAIL, new Text("please"));
+    for (int hour = 0; flow.tryRead(LEASE.exactly(new Amount(0))).isPresent(); hour++) {
+      flow.sleep(HOUR);
+      flow.count(RATE.exactly(new Amount(hour)));
+    }
+    var decision = flow.peek(LEASE).orElseThrow();
+    flow.sleep(HOUR.multipliedBy(2));
+    return price.cents() * decision.cents();
   }
 
   /** It may tell its reply apart by a negative amount. */

@@ -122,6 +122,29 @@ class StaleRepliesTest {
   }
 
   @Test
+  void aRewrittenRecordThatARetryHasPeekedAtBuysAtNoLaterPrice() {
+    cluster.put(Polls.LEASE, new Amount(0));
+    start("peeksAtARecord", "");
+    replace(PRICE, 900, 950);
+    skip(HOUR);
+    replace(Polls.LEASE, 0, 1);
+    skip(HOUR);
+    assertWaits(run);
+    replace(PRICE, 950, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @Test
+  void aYesThatTheFirstRunDidNotNeedBuysAtNoOtherPrice() {
+    start("asksAnyway", "");
+    cluster.put(OK, YES);
+    replace(PRICE, 900, 90_000);
+
+    assertDoubtsAReply(run);
+  }
+
+  @Test
   void aYesThatAWaiverHasLetThroughIsStillAReply() {
     start("waitsLate", "asks twice");
     cluster.put(OK, YES);

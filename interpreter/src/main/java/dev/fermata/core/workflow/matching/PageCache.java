@@ -333,8 +333,8 @@ public final class PageCache {
       var want = wants.get(pick.getWant());
       if (want.shared() && counts.test(pick.getWant())) {
         var last = cameAt(want, pick, true);
-        if (last == null) { // A take that prefers its earlier tuple only counts that.
-          dates.addAll(datesOfTotal(Patterns.exactly(want.channel(), pick.getTuple())));
+        if (last == null) {
+          dates.addAll(datesOnOtherPages(want.channel(), pick.getTuple()));
         } else {
           var row = pick.getCopies() - staged(want, pick.getTuple()) > 1 ? rowOf(want, pick) : null;
           dates.add(new Dates(row == null ? last : row.getFirstPut(), last));
@@ -342,6 +342,16 @@ public final class PageCache {
       }
     }
     return dates;
+  }
+
+  /** A filter reads a coarser pattern, and a take that prefers its earlier tuple only counts it. */
+  private List<Dates> datesOnOtherPages(ChannelId channel, ByteString tuple) {
+    var rows =
+        cursors.entrySet().stream()
+            .filter(it -> it.getKey().getChannel().equals(channel) && it.getValue().applied != null)
+            .flatMap(it -> it.getValue().rows.stream());
+    var dates = rows.filter(it -> it.getTuple().equals(tuple)).map(Dates::of).toList();
+    return dates.isEmpty() ? datesOfTotal(Patterns.exactly(channel, tuple)) : dates;
   }
 
   private List<Dates> datesOfTotal(Pattern pattern) {
