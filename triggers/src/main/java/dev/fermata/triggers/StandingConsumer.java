@@ -259,14 +259,13 @@ record StandingConsumer(
    * @param earlier the attempt whose series it goes on with, if any
    */
   private Run start(Round round, Row row, @Nullable Run earlier, int failures) {
-    var random = round.randomId();
-    var id =
-        round.name() + "#" + TimedIds.of(round.nowMillis, 0, HexFormat.fromHexDigitsToLong(random));
+    var own = TimedIds.of(round.nowMillis, 0, HexFormat.fromHexDigitsToLong(round.randomId()));
+    var id = round.name() + "#" + own;
     var channel =
         source.ownerFor(round.namespace()).stored(Limits.channel(source.channel(), row.getKey()));
     var series =
         new Run.Series(
-            earlier == null ? random : earlier.series().name(),
+            earlier == null ? own : earlier.series().name(),
             row.getKey(),
             TupleSource.digest(row),
             channel.getName(),

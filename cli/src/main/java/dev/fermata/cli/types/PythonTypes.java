@@ -115,8 +115,10 @@ record PythonTypes(Schemas schemas) {
 
   /** For each channel, what a transaction or a read may say of it. */
   private String partsOfRequests() {
-    var template =
-        """
+    return channels().stream()
+        .map(
+            it ->
+                """
         class _Put%1$d(_ft.Copies):
             channel: %2$s
             tuple: %3$s
@@ -126,9 +128,8 @@ record PythonTypes(Schemas schemas) {
         class _Query%1$d(_ft.QueryTerms):
             channel: %2$s
             match: _t.NotRequired[%4$s]
-        """;
-    return channels().stream()
-        .map(it -> template.formatted(it.number, literal(it.name), type(it.tuple), match(it.tuple)))
+        """
+                    .formatted(it.number, literal(it.name), type(it.tuple), match(it.tuple)))
         .collect(joining());
   }
 
