@@ -57,7 +57,7 @@ final class SilenceDetector {
   }
 
   synchronized void onProbed(long tookNanos) {
-    slowestProbeNanos = Math.max(tookNanos, FADE * slowestProbeNanos);
+    slowestProbeNanos = Math.max((double) tookNanos, FADE * slowestProbeNanos);
   }
 
   private void tick() {
@@ -84,6 +84,6 @@ final class SilenceDetector {
   }
 
   private double ticksForAProbe() {
-    return Math.max(FEWEST_TICKS_FOR_A_PROBE, MARGIN * slowestProbeNanos / TICK.toNanos());
+    return Math.max(FEWEST_TICKS_FOR_A_PROBE, MARGIN * slowestProbeNanos / (double) TICK.toNanos());
   }
 }
