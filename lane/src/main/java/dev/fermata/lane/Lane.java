@@ -33,7 +33,7 @@ import dev.fermata.core.schema.Stopping;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.view.AgreedClock;
-import dev.fermata.core.view.CounterReplica;
+import dev.fermata.core.view.CounterServer;
 import dev.fermata.core.view.CurrentView;
 import dev.fermata.core.view.GrantGate;
 import dev.fermata.core.view.Positions;
@@ -64,7 +64,7 @@ public final class Lane implements Network.Receiver {
   private final LaneScheduler scheduler;
   private final ProgramLoader programLoader;
   private final Positions positions;
-  private final CounterReplica counter;
+  private final CounterServer counter;
   private final AgreedClock clock;
   private final ClientService clientOfTriggers;
   private final LocalReplicas localReplicas;
@@ -116,8 +116,8 @@ public final class Lane implements Network.Receiver {
             relayNetwork,
             nodeState.routing());
     this.programLoader = new ProgramLoader(router, loop, nodeState.programs());
-    this.positions = new Positions(router, loop);
-    this.counter = new CounterReplica(router);
+    this.positions = new Positions(router, loop, nodeState.counter());
+    this.counter = new CounterServer(router, nodeState.counter());
     this.clock = new AgreedClock(router, loop);
     this.scheduler =
         new LaneScheduler(

@@ -121,6 +121,12 @@ final class SoloLog<C, R> implements Log<C, R> {
     return new LastEntry(term, appliedIndex, 0, List.of(0L), 0);
   }
 
+  /** Its members never change. */
+  @Override
+  public void watchLastEntry(Consumer<@Nullable LastEntry> watcher) {
+    watcher.accept(lastEntry());
+  }
+
   @Override
   public void moveTo(List<String> voters) {}
 

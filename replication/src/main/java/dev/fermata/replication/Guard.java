@@ -82,6 +82,9 @@ final class Guard implements Engine.Listener {
     /** Whether the state is damaged, or is a fresh copy that has not caught up with the log. */
     boolean isRepairing();
 
+    /** Call it whenever {@link #lastEntry} may have changed: see {@link Log#watchLastEntry}. */
+    void tellWatcher();
+
     Filling filling();
 
     DiskTrust trust();

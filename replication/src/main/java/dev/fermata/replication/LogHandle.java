@@ -42,6 +42,7 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   private boolean retired;
 
   private boolean holdsLoneVoter;
+  private @Nullable Consumer<@Nullable LastEntry> watcher;
   private ToLongFunction<Store> keepsAbove = _ -> Long.MAX_VALUE;
 
   LogHandle(
@@ -78,7 +79,8 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
                     filling,
                     applier,
                     this::applierOn,
-                    keepsAbove);
+                    keepsAbove,
+                    this::tellWatcher);
             // The machine may have retired its group while the log was replayed.
             if (retired) {
               replica.close();
@@ -210,6 +212,18 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   @Override
   public @Nullable LastEntry lastEntry() {
     return replica == null || retired ? null : replica.lastEntry();
+  }
+
+  @Override
+  public void watchLastEntry(Consumer<@Nullable LastEntry> newWatcher) {
+    watcher = newWatcher;
+    tellWatcher();
+  }
+
+  private void tellWatcher() {
+    if (watcher != null) {
+      watcher.accept(lastEntry());
+    }
   }
 
   @Override

@@ -114,7 +114,9 @@ final class ProposalBatcher<C extends MessageLite, R> {
       return;
     }
     if (isAllCommitted()) {
-      if (!leadership.membershipChanger.act()) {
+      if (leadership.membershipChanger.act()) {
+        guard.owner.tellWatcher();
+      } else {
         appendIfAny();
       }
     } else if (proposals.hasWaiting() && mayPipeline()) {

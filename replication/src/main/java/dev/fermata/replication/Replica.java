@@ -58,6 +58,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   private final CopyIntake copies;
   private final Filling filling;
   private final ToLongFunction<Store> keepsAbove;
+  private final Runnable watcher;
 
   private Guard guard;
   private @Nullable ProposalBatcher<C, R> batcher;
@@ -82,7 +83,9 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
       Filling filling,
       Applier<C, R> applier,
       Function<StateHead, Applier<C, R>> appliers,
-      ToLongFunction<Store> keepsAbove) {
+      ToLongFunction<Store> keepsAbove,
+      Runnable watcher) {
+    this.watcher = watcher;
     this.host = host;
     this.group = group;
     this.filling = filling;
@@ -92,6 +95,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         new LocalState<>(
             host, group, recovery, applier, appliers, () -> stopped, this::resume, this::onDurable);
     log = state.log;
+    log.watchIncarnations(watcher);
     repair = state.repair;
     sender = new CopySender(host, group, log::fences);
     keptDiffs = new KeptDiffs(host, group);
@@ -277,7 +281,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (stopped || asking != guard) {
       return false;
     }
-    stopped = true;
+    stop();
     leftToken = true;
     copies.abandon();
     return true;
@@ -313,7 +317,18 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     withState(this::advance);
   }
 
+  @Override
+  public void tellWatcher() {
+    watcher.run();
+  }
+
+  private void stop() {
+    stopped = true;
+    tellWatcher();
+  }
+
   private void advance() {
+    tellWatcher();
     guard.engine.finishCall();
     if (givesHeadStart && leader() != null) {
       givesHeadStart = false;
@@ -534,7 +549,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!copies.finish(copy, inLog, leadership() != null)) {
       return;
     }
-    stopped = true;
+    stop();
     follow();
     state.store().close();
     List<Change> switchOver = List.of(new Change.Put(Keys.head(group), Checksummed.seal(copy)));
@@ -564,7 +579,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   void close() {
     closed = true;
-    stopped = true;
+    stop();
     log.close();
     state.store().close();
     sender.close();

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Store;
@@ -42,6 +43,8 @@ final class Server {
   private final World world;
   private Replicas replicas;
   private int running;
+  private Log<BytesValue, Long> watchedLog;
+  private Log.LastEntry watched;
 
   Server(World world, String name) {
     this.world = world;
@@ -50,6 +53,8 @@ final class Server {
   }
 
   void start(boolean bootstrap) {
+    watchedLog = null;
+    watched = null;
     running = format;
     MemoryLoop own = loop = world.scheduler.newLoop();
     replicas = new Replicas(name, new SkewedLoop(own), disk.mount(own), world.settings, format);
@@ -63,6 +68,7 @@ final class Server {
             world.scheduler.after(0, () -> kill(own));
           }
           world.transmit(this, world.route(this, to), message);
+          own.soon(this::checkWatcher);
         });
     if (holdsGroup) {
       open(bootstrap);
@@ -88,6 +94,21 @@ final class Server {
     if (hashMachine == null) {
       hashMachine = HashMachine.absent(world, log);
     }
+    watchedLog = log;
+    log.watchLastEntry(entry -> watched = entry);
+  }
+
+  /** What the watcher knows must not be older than any message, since positions rest on that. */
+  private void checkWatcher() {
+    var last = watchedLog == null ? null : watchedLog.lastEntry();
+    Invariants.invariant(
+        watched == null
+            || (last != null
+                && last.membership() == watched.membership()
+                && last.incarnations().equals(watched.incarnations())),
+        "the watcher has %s, but the log %s",
+        watched,
+        last);
   }
 
   void retire() {

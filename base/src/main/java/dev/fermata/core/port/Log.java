@@ -152,6 +152,13 @@ public interface Log<C, R> {
   @Nullable LastEntry lastEntry();
 
   /**
+   * Tells the one watcher of {@link #lastEntry} now, and again whenever that may have changed. It
+   * hears of a change of members or incarnations in the task that makes it, and so before any other
+   * replica does, and of a stop before this replica leaves a token. It must not call the log.
+   */
+  void watchLastEntry(Consumer<@Nullable LastEntry> watcher);
+
+  /**
    * On the leader: changes the members towards these voters, one safe step at a time. Idempotent.
    */
   void moveTo(List<String> voters);

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.NodeRecord;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Slowness;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.view.CounterReplica;
 import dev.fermata.core.view.Views;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ public final class NodeState {
   private final ProgramCache programs;
   private final CrashSuspects suspects = new CrashSuspects();
   private final ArchiveLease archiveLease = new ArchiveLease();
+  private final CounterReplica counter = new CounterReplica();
   private final Router.Shared routing;
   private final Settling settling;
 
@@ -185,6 +187,10 @@ public final class NodeState {
 
   public Router.Shared routing() {
     return routing;
+  }
+
+  public CounterReplica counter() {
+    return counter;
   }
 
   /** The groups that once had a replica here, and have none by the saved view. */

@@ -46,6 +46,7 @@ public final class DurableLog {
   public final CommandAge commandAge;
 
   private final Host host;
+  private Runnable watcher = () -> {};
   private final int group;
   private final Runnable afterSync;
   private final LogHead.Builder head;
@@ -239,6 +240,7 @@ public final class DurableLog {
   public void markLost() {
     head.setStanding(Standing.LOST);
     write();
+    watcher.run();
   }
 
   /**
@@ -251,6 +253,7 @@ public final class DurableLog {
       head.setOwnToken(head.getOwnToken().toBuilder().clearValue());
     }
     write();
+    watcher.run();
   }
 
   /** The token that this disk stopped with, until the disk is proven or lost. */
@@ -278,7 +281,13 @@ public final class DurableLog {
     if (incarnation > fenceOf(node)) {
       head.setFences(fences().toBuilder().putLowest(node, incarnation).build());
       write();
+      watcher.run();
     }
+  }
+
+  /** Runs this whenever an incarnation has risen, or the disk is found to be lost. */
+  public void watchIncarnations(Runnable newWatcher) {
+    watcher = newWatcher;
   }
 
   /**

@@ -1,11 +1,7 @@
 package dev.fermata.core.view;
 
 import dev.fermata.core.port.Log;
-import dev.fermata.core.rpc.Groups;
-import dev.fermata.core.rpc.Router;
-import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.Offer;
-import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * membership at the end of its log. Raft's own rules thus keep an outdated majority from answering,
  * and the counter needs no membership protocol and no disk of its own.
  *
+ * <p>All lanes share it, so that no request waits for the control group's lane. That lane tells it
+ * of each change before the log acknowledges one.
+ *
  * <p>Invariant: a voter's counter is above all that its node has offered before. A restart loses
  * the counter, so a process first <em>enrols</em>: it has a new entry of the control log committed,
  * and takes that as its epoch. The model is described in journal/leaderless-counter.md.
@@ -22,58 +21,47 @@ import org.jspecify.annotations.Nullable;
 public final class CounterReplica {
   private static final long NEVER = -1;
 
-  private final Router router;
+  private Log.@Nullable LastEntry entry;
   private long epoch;
   private long tick;
   private long enrolledIncarnation = NEVER;
   private long lastMembership = NEVER;
-  private boolean enrolling;
 
-  public CounterReplica(Router router) {
-    this.router = router;
+  /** Learns the control log's last entry, or that this node is no proven voter. */
+  synchronized void follow(Log.@Nullable LastEntry last) {
+    entry = last;
   }
 
-  /** Enrols this replica if it has not yet, so that it is available when another replica fails. */
-  public void enrolIfNeeded() {
-    var entry = lastEntry();
-    if (entry == null || entry.incarnation() == enrolledIncarnation || enrolling) {
-      return;
-    }
-    enrolling = true;
-    ControlRequests.control(
-        router,
-        ControlRequest.newBuilder().setEnrol(true),
-        response -> {
-          enrolling = false;
-          if (response.getEpoch() != 0) {
-            enrolledIncarnation = entry.incarnation();
-            raiseTo(response.getEpoch(), 0);
-          }
-        });
+  /** The last entry, if this replica could take part but has yet to enrol. */
+  synchronized Log.@Nullable LastEntry lacksEnrolment() {
+    return entry == null || entry.incarnation() == enrolledIncarnation ? null : entry;
   }
 
-  /** Raises the counter as asked, and answers. An empty answer says that it cannot take part. */
-  public void onIncrement(String asker, Packet packet) {
-    var offer = Offer.newBuilder();
-    var entry = lastEntry();
-    if (entry != null && entry.incarnation() == enrolledIncarnation) {
-      // Starts a new epoch, since after two changes of members a majority may not know the last
-      // position.
-      if (entry.membership() != lastMembership) {
-        lastMembership = entry.membership();
-        raiseTo(epochOf(entry), 0);
-      }
-      var increment = packet.getIncrement();
-      raiseTo(increment.getAtLeast().getTerm(), increment.getAtLeast().getCounter());
-      tick += increment.getTicks();
-      offer.setMembership(lastMembership).setTaken(increment.getTicks() > 0);
-      offer.setReached(Position.newBuilder().setTerm(epoch).setCounter(tick));
-      offer.setVoter(entry.self()).addAllIncarnations(entry.incarnations());
-    } else {
-      enrolIfNeeded();
+  synchronized void enrolled(long incarnation, long newEpoch) {
+    enrolledIncarnation = incarnation;
+    raiseTo(newEpoch, 0);
+  }
+
+  /** Raises the counter, and takes so many ticks. An empty offer says that it cannot take part. */
+  synchronized Offer increment(Position atLeast, int ticks) {
+    if (entry == null || entry.incarnation() != enrolledIncarnation) {
+      return Offer.getDefaultInstance();
     }
-    var answer = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
-    router.send(asker, answer.setOffer(offer).build());
+    // Starts a new epoch, since after two changes of members a majority may not know the last
+    // position.
+    if (entry.membership() != lastMembership) {
+      lastMembership = entry.membership();
+      raiseTo(epochOf(entry), 0);
+    }
+    raiseTo(atLeast.getTerm(), atLeast.getCounter());
+    tick += ticks;
+    return Offer.newBuilder()
+        .setMembership(lastMembership)
+        .setTaken(ticks > 0)
+        .setReached(Position.newBuilder().setTerm(epoch).setCounter(tick))
+        .setVoter(entry.self())
+        .addAllIncarnations(entry.incarnations())
+        .build();
   }
 
   /** Epochs are ordered as Raft orders logs: by the last entry's term, and then by its index. */
@@ -86,10 +74,5 @@ public final class CounterReplica {
       epoch = otherEpoch;
       tick = otherTick;
     }
-  }
-
-  private Log.@Nullable LastEntry lastEntry() {
-    var log = router.replicaHere(Groups.CONTROL);
-    return log == null ? null : log.lastEntry();
   }
 }

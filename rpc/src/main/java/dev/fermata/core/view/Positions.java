@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * no single node is on a commit's path. Reading the counter follows the register of Attiya, Bar-Noy
  * and Dolev (ABD), with its write-back.
  *
+ * <p>A voter takes its own ticks first, and has the others count on from there. It raises its own
+ * replica at once, so of three voters it needs only the first other that answers.
+ *
  * <p>While the counter is busy, a request goes to one voter instead, which adds it to its own next
  * request ({@link ProxyChooser}). If that voter is late, the request goes to all after all.
  *
@@ -50,6 +53,7 @@ public final class Positions implements Sequencer {
   private record Asker(int ticks, ObjIntConsumer<Position> then, BooleanSupplier isCancelled) {}
 
   private final Router router;
+  private final CounterReplica own;
   private final ProxyChooser proxies;
   private final Loop loop;
   private final Map<Long, Batch> inFlight = new HashMap<>();
@@ -65,8 +69,9 @@ public final class Positions implements Sequencer {
   private boolean sendIsDue;
   private boolean refreshing;
 
-  public Positions(Router router, Loop loop) {
+  public Positions(Router router, Loop loop, CounterReplica own) {
     this.router = router;
+    this.own = own;
     this.loop = loop;
     this.proxies = new ProxyChooser(router.self().getNode(), router.lane(), loop);
     // A random first id keeps answers to an earlier process of this node from matching a request.
@@ -188,6 +193,10 @@ public final class Positions implements Sequencer {
     }
   }
 
+  private String self() {
+    return router.self().getNode();
+  }
+
   private List<String> replicas() {
     var view = router.view();
     return Views.isBootstrapped(view)
@@ -230,8 +239,8 @@ public final class Positions implements Sequencer {
     }
 
     private void askAll() {
-      increment(replicas(), ticks);
       resend = loop.after(loop.timings().control().positionResendMillis, this::onTimeout);
+      increment(replicas(), ticks);
     }
 
     void onOffer(String node, Offer offer) {
@@ -243,18 +252,34 @@ public final class Positions implements Sequencer {
         finish(offer);
         return;
       }
-      var offers =
-          byMembership.computeIfAbsent(
-              offer.getMembership(), _ -> new CounterQuorum(offer.getIncarnationsCount()));
-      offers.add(node, offer);
+      var offers = add(node, offer);
       var choice = offers.choice();
       if (choice != null) {
         raiseTo(choice.getReached());
+        if (offers.behind(choice).contains(self())) {
+          writeBackHere();
+          choice = offers.choice();
+        }
       }
       if (choice != null && offers.isWrittenBack(choice)) {
         finish(choice);
       } else if (secondRound == null && (choice != null || byMembership.size() > 1)) {
         secondRound = loop.after(secondRoundMillis, () -> beginSecondRound(offers));
+      }
+    }
+
+    private CounterQuorum add(String node, Offer offer) {
+      var offers =
+          byMembership.computeIfAbsent(
+              offer.getMembership(), _ -> new CounterQuorum(offer.getIncarnationsCount()));
+      offers.add(node, offer);
+      return offers;
+    }
+
+    private void writeBackHere() {
+      var raised = own.increment(highest, 0);
+      if (raised.hasReached()) {
+        var _ = add(self(), raised);
       }
     }
 
@@ -280,12 +305,23 @@ public final class Positions implements Sequencer {
     }
 
     private void increment(List<String> nodes, int by) {
-      var packet = packet(Increment.newBuilder().setAtLeast(highest).setTicks(by));
-      nodes.forEach(node -> router.send(node, packet));
+      var offer = nodes.contains(self()) ? own.increment(highest, by) : Offer.getDefaultInstance();
+      var atLeast = highest;
+      if (offer.hasReached()) {
+        var reached = offer.getReached();
+        atLeast = reached.toBuilder().setCounter(reached.getCounter() - by).build();
+      }
+      var packet = packet(Increment.newBuilder().setAtLeast(atLeast).setTicks(by));
+      for (var node : nodes) {
+        if (!node.equals(self())) {
+          router.send(node, packet);
+        }
+      }
+      onOffer(self(), offer);
     }
 
     private Packet packet(Increment.Builder increment) {
-      var packet = Packet.newBuilder().setGroup(Groups.CONTROL).setId(id);
+      var packet = Packet.newBuilder().setLane(router.lane()).setId(id);
       return packet.setReplyLane(router.lane()).setIncrement(increment).build();
     }
 

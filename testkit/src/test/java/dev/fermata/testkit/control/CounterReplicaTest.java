@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.view.CounterReplica;
+import dev.fermata.core.view.CounterServer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class CounterReplicaTest {
 
   private final ControlHarness stage = new ControlHarness();
   private final ScriptedLog<Object, Object> log = new ScriptedLog<>();
-  private final CounterReplica counter = new CounterReplica(stage.router);
+  private final CounterServer counter = new CounterServer(stage.router, new CounterReplica());
 
   @BeforeEach
   void start() {
@@ -43,14 +44,14 @@ class CounterReplicaTest {
     logEndsAt(2, 7, 0);
     assertThat(increment(0, 1).getReached()).isEqualTo(counter(epoch(1, 5), 2));
 
-    log.lastEntry = new Log.LastEntry(2, 8, 8, List.of(0L, 0L), 0);
+    log.endWith(new Log.LastEntry(2, 8, 8, List.of(0L, 0L), 0));
     assertThat(increment(0, 1).getReached()).isEqualTo(counter(epoch(2, 8), 1));
   }
 
   @Test
   void aReplicaThatWasAdmittedAgainEnrolsAgain() {
     enrolAt(1, 5);
-    log.lastEntry = null;
+    log.endWith(null);
     assertThat(increment(0, 1)).isEqualTo(NO_PART);
 
     logEndsAt(1, 5, 1);
@@ -61,7 +62,7 @@ class CounterReplicaTest {
   }
 
   private void logEndsAt(long term, long index, long incarnation) {
-    log.lastEntry = new Log.LastEntry(term, index, 0, List.of(incarnation, 0L, 0L), 0);
+    log.endWith(new Log.LastEntry(term, index, 0, List.of(incarnation, 0L, 0L), 0));
   }
 
   private void enrolAt(long term, long index) {

@@ -2,12 +2,17 @@ package dev.fermata.testkit.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Log;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.ControlResponse;
 import dev.fermata.core.schema.Increment;
 import dev.fermata.core.schema.Offer;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.view.CounterQuorum;
+import dev.fermata.core.view.CounterReplica;
+import dev.fermata.core.view.CounterServer;
 import dev.fermata.core.view.Positions;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +24,8 @@ class PositionsTest {
   private static final List<String> REPLICAS = List.of("x", "y", "z");
 
   private final ControlHarness stage = new ControlHarness();
-  private final Positions positions = new Positions(stage.router, stage.loop);
+  private final CounterReplica own = new CounterReplica();
+  private final Positions positions = new Positions(stage.router, stage.loop, own);
   private final List<String> got = new ArrayList<>();
 
   @BeforeEach
@@ -178,6 +184,49 @@ class PositionsTest {
         .extracting(sent -> sent.packet().getOffer().getReached().getCounter())
         .containsExactly(13L, 15L);
     assertThat(got).containsExactly("earlier 1:10y", "own 1:16y");
+  }
+
+  @Test
+  void aVoterNeedsOnlyOneOtherAndRaisesItsOwnReplicaFirst() {
+    vote();
+    askBatched("first");
+    assertThat(increments("y").getLast().getAtLeast()).isEqualTo(offer(1, 0).getReached());
+    offer(0, "y", offer(1, 9));
+    assertThat(got).containsExactly("first 1:9y");
+
+    var other = new Positions(stage.router, stage.loop, own);
+    other.next(_ -> {});
+    stage.runPending();
+    assertThat(increments("z").getLast().getAtLeast())
+        .as("another lane counts on from there")
+        .isEqualTo(offer(1, 9).getReached());
+    assertThat(increments("a")).isEmpty();
+  }
+
+  @Test
+  void aVoterThatHasLostItsStandingCannotWriteBack() {
+    var log = vote();
+    askBatched("a");
+    log.endWith(null);
+    offer(0, "y", offer(1, 9));
+    assertThat(got).isEmpty();
+
+    offer(0, "z", offer(1, 4));
+    assertThat(got).containsExactly("a 1:4z");
+  }
+
+  /** Makes this node, a, the first voter in the place of x. */
+  private ScriptedLog<Object, Object> vote() {
+    var view = View.newBuilder().setVersion(2);
+    view.addGroupsBuilder().addAllReplicas(List.of("a", "y", "z"));
+    stage.router.see(view.build());
+    var log = new ScriptedLog<>();
+    log.endWith(new Log.LastEntry(0, 1, 0, List.of(0L, 0L, 0L), 0));
+    stage.router.replicaOpened(Groups.CONTROL, log);
+    new CounterServer(stage.router, own).enrolIfNeeded();
+    stage.runPending();
+    stage.answer(0, ControlResponse.newBuilder().setEpoch(1));
+    return log;
   }
 
   /** Shows this lane a counter that rises by 100,000 a second. */

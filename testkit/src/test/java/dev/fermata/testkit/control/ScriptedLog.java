@@ -14,7 +14,19 @@ final class ScriptedLog<C, R> implements Log<C, R> {
   final List<String> down = new ArrayList<>();
   List<String> voters = List.of("a", "b", "x");
   boolean proven = true;
-  @Nullable LastEntry lastEntry;
+  private @Nullable LastEntry lastEntry;
+  private Consumer<@Nullable LastEntry> watcher = _ -> {};
+
+  void endWith(@Nullable LastEntry entry) {
+    lastEntry = entry;
+    watcher.accept(entry);
+  }
+
+  @Override
+  public void watchLastEntry(Consumer<@Nullable LastEntry> newWatcher) {
+    watcher = newWatcher;
+    watcher.accept(lastEntry);
+  }
 
   @Override
   public void moveTo(List<String> target) {
