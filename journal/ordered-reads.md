@@ -54,6 +54,8 @@ A time in UTC is now padded, and not parsed. Both changes came after the runs ab
 
 - **The bound of a claim first had the channel's key in it.** A counter's pattern has no channel, so a counter that was built from the index lacked the last row, and had room for one phantom. That takes a claim on more rows than a slice.
   The unit tests passed. The simulation, whose slices are tiny, committed a wrong shortlist in seed 5 of its first run. The bound is now a value and a name.
+- **A merge first began again whenever one shard refused it.** With more shards on a lane than its queue holds, the merge's own requests caused that refusal every time, and the read never ended. Plain reads had met the same trap before.
+  Two of 150 seeds found it, when all of them were given the load (9100085 and -9100001). Only the refused shard is now asked again.
 - **A tie was first broken by writing the parsed tuple again.** That is right only while every stored tuple is written back byte for byte, which nothing checks. The test of a pattern now gets the stored bytes.
 
 ## How it is checked

@@ -86,7 +86,7 @@ public final class JavaAdapter {
       case "transact" -> client.transact(id, transactionOf(value)).state();
       case "read" -> client.read(Query.of(name)).results().get(0);
       case "page" ->
-          client.read(Query.of(name).where("n", Is.below(3_000)).descending("n"), 4, id);
+          client.read(Query.of(name).where("n", Is.below(3_000)).descending("n"), 4, it.path("id").textValue());
       case "count" -> client.count(Filter.running().withLabel("group", name));
       case "list" -> idsInGroup(name);
       case "changes" -> client.changes(name, id, Duration.ofSeconds(20)).changes();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.port.Key;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Claim;
@@ -180,6 +181,19 @@ class OrderedReadsTest {
     assertThat(page.results()).isEqualTo(scanned.results());
     assertThat(page.results().getFirst()).hasSize(rows);
     assertThat(work(rig) - before).isLessThan(400);
+  }
+
+  @Test
+  void aMergeGetsThroughMoreShardsThanTheirLanesQueueHolds() {
+    var rig = new SpaceHarness(1, 32, new Budgets(1, 4, 16, 1 << 10, 512, 1 << 20, 1 << 20));
+    rig.commitNow(
+        IntStream.range(0, 60)
+            .mapToObj(n -> Messages.delta("t/" + n, "{'n':" + n + "}", 1))
+            .toList());
+
+    assertThat(read(rig, query("t", null, null, "-n"), 3, null).results().getFirst())
+        .map(Row::getKey)
+        .containsExactly("59", "58", "57");
   }
 
   @Test

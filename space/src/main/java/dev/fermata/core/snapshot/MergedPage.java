@@ -49,6 +49,9 @@ final class MergedPage {
   /** The first row that was received and left out, if any. */
   private @Nullable RowId cut;
 
+  /** The milliseconds that the read had left when a shard last answered. */
+  private long leftAtLastAnswer;
+
   private long bytes;
   private boolean isLastRound;
   private boolean hasEnded;
@@ -66,6 +69,7 @@ final class MergedPage {
     this.again = again;
     this.ordering = requireNonNull(Ordering.of(read.getQuery().getPattern()));
     this.count = shards.count();
+    this.leftAtLastAnswer = timeoutMillis.getAsLong();
   }
 
   void start() {
@@ -88,22 +92,29 @@ final class MergedPage {
       return;
     }
     unanswered.add(shard);
+    Runnable repeat = () -> ask(shard, after, limit);
     shards.ask(
         shard,
         SpaceRequest.newBuilder().setRead(read.toBuilder().setAfter(after).setLimit(limit)),
         timeoutMillis.getAsLong(),
-        response -> onPage(shard, response.getPage()),
-        () -> ask(shard, after, limit));
+        response -> onPage(shard, response.getPage(), repeat),
+        repeat);
   }
 
-  private void onPage(int shard, Page page) {
+  private void onPage(int shard, Page page, Runnable repeat) {
     if (hasEnded) {
+      return;
+    } else if (page.getOverloaded()
+        && leftAtLastAnswer - timeoutMillis.getAsLong() < PageRead.MAX_REFUSED_MILLIS) {
+      // The requests to the other shards may have filled the lane's queue, and would do so again.
+      shards.afterPause(repeat);
       return;
     } else if (page.getExpired() || page.getOverloaded()) {
       end(page);
       return;
     }
     unanswered.remove(shard);
+    leftAtLastAnswer = timeoutMillis.getAsLong();
     page.getRowsList().forEach(this::keep);
     if (page.getNext().isEmpty()) {
       nextOf.remove(shard);

@@ -39,7 +39,7 @@ final class PageRead {
    * For how long after the read's last progress a refused query is sent again. It is the longest
    * wait in a shard's queue, so a query that has waited there in vain is not repeated.
    */
-  private static final long MAX_REFUSED_MILLIS = Priority.SCAN.maxWaitMillis();
+  static final long MAX_REFUSED_MILLIS = Priority.SCAN.maxWaitMillis();
 
   private static final long NOT_YET = Long.MIN_VALUE;
   private static final int MAX_PARALLEL_QUERIES = 64;
