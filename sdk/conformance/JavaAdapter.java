@@ -85,8 +85,10 @@ public final class JavaAdapter {
       case "ask" -> client.ask(id, inbox(), name, JsonValues.fromJson(value, Value.class));
       case "transact" -> client.transact(id, transactionOf(value)).state();
       case "read" -> client.read(Query.of(name)).results().get(0);
-      case "page" ->
-          client.read(Query.of(name).where("n", Is.below(3_000)).descending("n"), 4, it.path("id").textValue());
+      case "page" -> {
+        var newest = Query.of(name).where("n", Is.below(3_000)).descending("n");
+        yield client.read(newest, 4, id.isEmpty() ? null : id);
+      }
       case "count" -> client.count(Filter.running().withLabel("group", name));
       case "list" -> idsInGroup(name);
       case "changes" -> client.changes(name, id, Duration.ofSeconds(20)).changes();
