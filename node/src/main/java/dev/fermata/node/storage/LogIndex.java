@@ -4,16 +4,14 @@ import dev.fermata.node.storage.LogSegment.Location;
 import dev.fermata.replication.disk.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the value of each key of the log is, and how much of each segment is live. It is only in
- * memory, at about 200 bytes for each entry of a log. Any thread may use it.
+ * memory, at about 60 bytes for each entry of a log. Any thread may use it.
  */
 final class LogIndex {
   private static final int MAX_PENDING_BYTES = 64 << 10;
@@ -22,7 +20,7 @@ final class LogIndex {
 
   private final List<Frame> pending = new ArrayList<>();
   private long pendingBytes;
-  private final NavigableMap<byte[], Location> current = new TreeMap<>(Arrays::compareUnsigned);
+  private final LiveRecords current = new LiveRecords();
   private final Deque<LogSegment> segments = new ArrayDeque<>();
 
   synchronized void add(LogSegment segment) {
@@ -63,20 +61,13 @@ final class LogIndex {
   private void enter(LogSegment segment, long frameAt, List<Change> changes) {
     for (int i = 0; i < changes.size(); i++) {
       switch (changes.get(i)) {
-        case Change.Put put -> {
-          var location = new Location(segment, frameAt, i, put.key(), LogFrame.bytesOf(put));
-          segment.locations.add(location);
-          segment.liveBytes += location.bytes;
-          release(current.put(put.key(), location));
-        }
-        case Change.Delete(var key) -> release(current.remove(key));
-        case Change.DeleteRange(var from, var to) -> {
-          if (Arrays.compareUnsigned(from, to) < 0) {
-            var range = current.subMap(from, to);
-            range.values().forEach(LogIndex::release);
-            range.clear();
-          }
-        }
+        case Change.Put put ->
+            current.put(
+                put.key(),
+                segment,
+                segment.records.add(put.key(), frameAt, i, LogFrame.bytesOf(put)));
+        case Change.Delete(var key) -> current.remove(key);
+        case Change.DeleteRange(var from, var to) -> current.removeRange(from, to);
       }
     }
   }
@@ -89,24 +80,23 @@ final class LogIndex {
   /** Returns the location of the first key at or after this one, or null. */
   synchronized @Nullable Location ceiling(byte[] key) {
     enterPending();
-    var entry = current.ceilingEntry(key);
-    return entry == null ? null : entry.getValue();
+    return current.ceiling(key);
   }
 
   /** Returns the segment's nth location, which may be dead, or null past the last. */
   synchronized @Nullable Location locationIn(LogSegment segment, int number) {
     enterPending();
-    return number < segment.locations.size() ? segment.locations.get(number) : null;
+    return number < segment.records.count() ? segment.location(number) : null;
   }
 
   synchronized boolean isLive(Location location) {
     enterPending();
-    return location.live;
+    return location.segment.records.isLive(location.record);
   }
 
   synchronized long liveBytes(LogSegment segment) {
     enterPending();
-    return segment.liveBytes;
+    return segment.records.liveBytes();
   }
 
   /**
@@ -114,15 +104,13 @@ final class LogIndex {
    */
   synchronized List<byte[]> lose(LogSegment segment, long frameAt) {
     enterPending();
-    var lost = segment.locations.stream().filter(it -> it.frameAt == frameAt && it.live).toList();
-    lost.forEach(location -> release(current.remove(location.key)));
-    return lost.stream().map(location -> location.key).toList();
-  }
-
-  private static void release(@Nullable Location location) {
-    if (location != null) {
-      location.live = false;
-      location.segment.liveBytes -= location.bytes;
-    }
+    var records = segment.records;
+    var lost =
+        IntStream.range(0, records.count())
+            .filter(it -> records.frameAt(it) == frameAt && records.isLive(it))
+            .mapToObj(records::key)
+            .toList();
+    lost.forEach(current::remove);
+    return lost;
   }
 }

@@ -1,9 +1,7 @@
 package dev.fermata.node.storage;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,16 +15,18 @@ final class LogSegment {
   /** Where one value is: a frame, and its place among that frame's changes. */
   static final class Location {
     final LogSegment segment;
+
+    /** Its number among the segment's records. */
+    final int record;
+
     final long frameAt;
     final int change;
     final byte[] key;
     final int bytes;
 
-    /** Whether this is the key's current value. */
-    boolean live = true;
-
-    Location(LogSegment segment, long frameAt, int change, byte[] key, int bytes) {
+    Location(LogSegment segment, int record, long frameAt, int change, byte[] key, int bytes) {
       this.segment = segment;
+      this.record = record;
       this.frameAt = frameAt;
       this.change = change;
       this.key = key;
@@ -38,14 +38,10 @@ final class LogSegment {
   final long tag;
   final Path path;
 
-  /** In the order of the file. */
-  final List<Location> locations = new ArrayList<>();
+  final SegmentRecords records = new SegmentRecords();
 
   /** Whether records of this segment were found, or are suspected, to be unreadable. */
   final AtomicBoolean damaged = new AtomicBoolean();
-
-  /** The size of the live records, before compression. */
-  long liveBytes;
 
   /** How much of the file has been written and synced. */
   volatile long length;
@@ -57,6 +53,10 @@ final class LogSegment {
     this.number = number;
     this.tag = tag;
     this.path = path;
+  }
+
+  Location location(int record) {
+    return records.location(this, record);
   }
 
   static LogSegment create(Path folder, long number) {

@@ -3,6 +3,7 @@ package dev.fermata.replication.store;
 import dev.fermata.replication.schema.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The end of a log, on the heap. */
 public final class RecentEntries {
@@ -10,12 +11,19 @@ public final class RecentEntries {
   private static final int OVERHEAD_BYTES = 64;
 
   private final List<Entry> entries = new ArrayList<>();
+
+  /**
+   * How many places at the list's start are unused. Closing them with each entry would copy all.
+   */
+  private int dropped;
+
   private long first;
   private long bytes;
 
   /** Forgets everything. The next entry added has this index. */
   void restartAt(long index) {
     entries.clear();
+    dropped = 0;
     first = index;
     bytes = 0;
   }
@@ -26,11 +34,11 @@ public final class RecentEntries {
   }
 
   public boolean has(long index) {
-    return index >= first && index < first + entries.size();
+    return index >= first && index < first + entries.size() - dropped;
   }
 
   public Entry get(long index) {
-    return entries.get((int) (index - first));
+    return entries.get(dropped + (int) Objects.checkIndex(index - first, entries.size() - dropped));
   }
 
   /** The entries from an index on, until they pass a size or a count. */
@@ -52,13 +60,13 @@ public final class RecentEntries {
 
   /** Drops the oldest entries, but none above {@code upTo}, until the rest fit {@code maxBytes}. */
   void shrink(long upTo, long maxBytes) {
-    int count = 0;
-    while (bytes > maxBytes && count < entries.size() && first + count <= upTo) {
-      bytes -= weight(entries.get(count++));
+    while (bytes > maxBytes && dropped < entries.size() && first <= upTo) {
+      bytes -= weight(entries.set(dropped++, Entry.getDefaultInstance()));
+      first++;
     }
-    if (count > 0) {
-      entries.subList(0, count).clear();
-      first += count;
+    if (dropped > entries.size() / 2) {
+      entries.subList(0, dropped).clear();
+      dropped = 0;
     }
   }
 
