@@ -26,8 +26,35 @@ An id of over 25 bytes is kept as 128 bits of its SHA-256. A split must still fi
 
 Ids that `804cb734` stored stay in their old table. A shard that has any pays a second lookup for each start. Converting them was not built.
 
-The ids of children and of triggers' runs are still kept for good, so a load of those does not reach a steady size.
+## Children and consumers
+
+Their ids were kept because [a client can learn one and repeat it](bugs/1600-unnamed-child-commits-twice.md).
+
+| Option | Verdict |
+| --- | --- |
+| A reserved form that no client may start, and that is never stored | Lost on paper. A question about such an id could not tell "not yet" from "purged", so it would get a false 404 or a false 410 at once. |
+| **Timed ids** | Chosen. No new table, and no new rule for purges, splits or restores. |
+
+A child's id must come out the same in every replay, so its time is its parent's start, or for a trigger's run the time at which that fell due. A parent that has run for a week thus makes ids behind the horizon.
+That is safe, since a home never refuses a child whose id the cluster made, and the pin on it stops the parent's repeats. The price is that a question about such a child gets 410, and not 404, before its parent has committed.
+Such an id has 74 random bits where the old form had 128. Two of 150,000 children of one parent collide about once in 10^12 such parents.
+
+A workflow of an earlier release keeps making the old form (`Start.has_timed_children`), since its journal may depend on an id. A consumer's run is `NAME#` and a timed id, so lists by prefix still work.
+The check for ids from the future now applies only to clients. Otherwise a controller with a slow clock could not have fenced a run that one with a fast clock had recorded.
+We first kept a series' old name, and `ConsumerDeedsTest` showed that it must be the id of its first attempt.
+
+A schedule's runs still leave one id each. Their ids carry a time too, but clients may use the same form for a backfill, which a horizon would refuse.
 
 ## The long run
 
 `./fermata bench soak --duration 7200 --rate 200` now uses timed ids, deploys a new JAR and kills a node six times, and judges the p99 too. It has run only for a minute, to show that it works. The two hours are still to be run, and with them the question why resident memory rose from 1.1 to 2.0 GB in ten minutes.
+
+### Why the trial's disk grew
+
+One node on one shared core, with two shards and 100 purchases a second, ran for 15 minutes. We then read one shard's live keys by table.
+
+| What grew | How | Is it real? |
+| --- | --- | --- |
+| The log's files | To 99 MB in two minutes, once more to 115, and no further | No. A run of 60 s measures only this. |
+| The states | From 12 to 40 MB in ten minutes. Of one shard's 55 MB before compression, 50 were the change feed, and 1.7 timed ids. | The scenario was wrong: it shortened two retentions, and left the feed's at a day. It now sets 45 s. |
+| Resident memory | By 17 MiB a minute, to 960 | No leak. The old generation held 200 MB, of which 54 were alive, and a forced collection brought the process down to 540 MiB. With a heap limit of 24 GB, G1 had no reason to collect. |

@@ -61,11 +61,23 @@ While a release is on trial, its node can give the old nodes its log, but not it
 
 The first run of `RollingUpgradeIT` took 177 s on three cores, most of it in the second compiler of JVMs that live for half a minute. With one compiler and 25 purchases a second it took 63 to 93 s there, in three runs.
 
+## Under load
+
+One run each on 188623ab4, side by side on a quiet machine (`vcpu_wait_s` 27), with `bench rolling-upgrade --variant given --shards 9`. Each cluster had 12 cores, and its driver 4.
+
+| | Three nodes, 1,300 a second | Six nodes, 2,000 a second |
+| --- | --- | --- |
+| p99 before the upgrade, ms | 51 | 51 |
+| p99 of each node's turn | 162, 255, 76 | 1,759, 3,541, 121, 38, 2,787, 37 |
+| p99 of the whole, and refused | **141 and none: met** | **2,558 and 10,146: missed** |
+
+The limit of six nodes was not searched for. With two cores each their calm p99 was already 51 ms, so 2,000 may well be over 60% of it. Two bad spells began at a node's stop, and one 12 s after it. Each lasted 15 to 30 s.
+
 ## Not done
 
-- **The target under load is not measured:** nothing refused and a p99 within 250 ms, at 30% of the limit on three nodes and 60% on six. `./fermata bench rolling-upgrade --nodes 6` judges it. Its one run so far had 15 purchases a second on three crowded cores, with a p99 of 138 ms and a longest wait of 492.
-  Expect the first leads of a new node to be its worst moments. The slow start cannot send it workflows beforehand, since it is of another release than their home.
 - No test rolls the last *release* to this build, since `804cb734` cannot roll. From the next release on, the old side of `RollingUpgradeIT` should be that release.
 - Nothing replays a release's log against its recorded results. The fixtures' logs are applied, and their outcomes checked.
 - A deploy of a program that needs the new release is not refused while releases are mixed.
-- Converters stay where their data is read, and not in one package for each format.
+- Converters stay where their data is read, and not in one package for each format. Eight are classes of their own: `ViewConverter`, `AppendConverter`, `OldAnswerLimit`, `OldFailures`, `OldCalls`, `OldRewinds`, `OldNotes` and `OldCounts`.
+  About 30 further files have a branch. Most of those convert nothing: the old release did not record a fact, such as when a tuple was put, and live code must treat it as unknown for as long as that workflow runs.
+  Moving them would take an explicit "unknown" in each such field, set by one reader of journals and checkpoints.

@@ -69,11 +69,35 @@ An idle worker has its call within 10 ms of the submission, at the median, in bo
 The first run failed its check. The repeats that we looked at came 10.4 s after their first attempts, which is the lease, and a node logged that it had refused answers for overload. Reclaims bypass a lane's scheduler and posted answers
 do not, so an overloaded cluster goes on granting leases while their answers wait. The three clients count a call until its answer is taken, and send heartbeats until then. The stubs did neither.
 
+### On a quiet machine
+
+One run each on 188623ab4, with three nodes on 12 cores, nine shards, and 7 s at each rate.
+
+| Offered a second | Pushed: committed, p99 in ms, CPU in ms | Pulled |
+| --- | --- | --- |
+| 2,000, just after 30 s of warm-up | | 3,224, 4,866, 2.90. It was still working off the warm-up's backlog. |
+| 2,600 | | 2,566, 30, 3.45 |
+| 3,000; 3,200 | 3,005, 19, 2.72 | 3,189, 55, 2.96 |
+| 4,000 | 4,028, 42, 2.22 | 3,025, 2,486, 3.28 |
+| 5,000 | 5,028, 70, 2.02 | |
+
+**The aim of 80% is missed.** Within a p99 of 50 ms, about 3,100 stand against about 4,300, which is 72%. At saturation it is about 63% or less, as allocation had suggested. At 20 a second an idle worker had its call
+5.4 ms after the submission, at the median, which meets that aim.
+
+## Admission
+
+| Where a claim could wait | Verdict |
+| --- | --- |
+| At the node that has the worker's connection | It does not know which homes are behind. |
+| Each reclaim, at its home | A renewal that waits can lose its lease, an offer that waits lapses, and each would hold a permit until it is replicated. |
+| **The broker's poll, at each home** | Chosen. Every batch of offers needs a new poll. It passes the queue behind the answers, and holds no permit. No lease exists yet, so none can suffer. |
+
+The first two lost on paper. The answers of old workflows have a queue of their own, so a poll passes both.
+
 ## What stands in the way
 
 - Each pulled call is put into the queue's index and deleted again, and the dispatcher scans the store for it, even if a poll is waiting. Offering a new call from memory would save the scan.
 - There is one reclaim for each workflow and claim. One command for all of a claim's workflows at one home would save about three of the six further commands.
-- Claims should pass admission, so that a worker which claims too much cannot make its own leases run out.
 - One lane chooses all calls of a service, and a service's claims wait while that shard has no leader. A fixed number of brokers for each service would need homes that keep several polls.
 - A claim whose only calls are at a home without a majority gets 503 until that home is back, and a worker that repeats it does nothing else meanwhile.
 
@@ -81,4 +105,7 @@ do not, so an overloaded cluster goes on granting leases while their answers wai
 
 The three clients share one set of cases, in `sdk/conformance`. Each language has an adapter of about 150 lines that reads commands as JSON, and proxies in front of real nodes lose responses and refuse requests.
 The TypeScript types of requests and statuses are generated from `openapi.yaml`. The retry loop is written by hand, since no generator knows when a refusal proves that nothing happened.
-Neither package yet asks a workflow's home first, probes for a frozen node, or posts its answers in batches.
+Neither package yet asks a workflow's home first, or posts its answers in batches.
+
+While a request waits, they probe its node, and leave it after 1.5 s of silence. The last try of each round is not watched, so a link that is too slow for probes still serves.
+In Python we first used `asyncio.timeout`, and its `CancelledError` escaped from inside httpx, probably since anyio 3 leaves a task's count of cancels raised. The request now runs in a task of its own.
