@@ -102,12 +102,12 @@ public final class TokenStore implements TokenStoreSetup {
 
   @Override
   public void check(Consumer<String> then, Consumer<String> failed) {
-    stores.use(url, TokenStoreMark::check, then, failed);
+    stores.use(url, store -> TokenStoreMark.check(store, node), then, failed);
   }
 
   @Override
   public void checkRights(Consumer<String> failed) {
-    stores.use(url, TokenStoreMark::tryConditionalWrites, _ -> {}, failed);
+    stores.use(url, store -> TokenStoreMark.tryConditionalWrites(store, node), _ -> {}, failed);
   }
 
   /**
@@ -266,7 +266,7 @@ public final class TokenStore implements TokenStoreSetup {
         failed);
   }
 
-  private static boolean isIntroduced(ObjectStore store, String name) {
+  private boolean isIntroduced(ObjectStore store, String name) {
     return Arrays.equals(read(store, name, NOT_INTRODUCED), INTRODUCED);
   }
 
@@ -281,12 +281,13 @@ public final class TokenStore implements TokenStoreSetup {
    * Reads an object that may not exist yet. S3 refuses that to a caller without the right to list,
    * so after a refusal the object is created, with content that means the same as its absence.
    */
-  private static byte @Nullable [] read(ObjectStore store, String name, byte[] blank) {
+  private byte @Nullable [] read(ObjectStore store, String name, byte[] blank) {
     TokenStoreMark.require(store);
     try {
       return store.get(name);
     } catch (ObjectStore.Unavailable _) {
-      TokenStoreMark.check(store); // A store that ignores conditions would overwrite the object.
+      TokenStoreMark.check(
+          store, node); // A store that ignores conditions would overwrite the object.
       return store.create(name, blank) ? blank : store.get(name);
     }
   }
@@ -296,7 +297,7 @@ public final class TokenStore implements TokenStoreSetup {
     return store;
   }
 
-  private static Candidacy raise(ObjectStore store, String name, Candidacy end) {
+  private Candidacy raise(ObjectStore store, String name, Candidacy end) {
     byte[] earlier = read(store, name, Checksummed.seal(NO_MOVE));
     Candidacy recorded = parseMove(earlier);
     if (!LogEnds.isBehind(recorded, end.getLastTerm(), end.getLast())) {

@@ -15,7 +15,7 @@ import dev.fermata.core.port.ObjectStore.Unavailable;
  */
 public final class TokenStoreMark {
   private static final String NAME = "fermata-token-store";
-  private static final String PROBE = "tokens/probe";
+  private static final String PROBE = "tokens/probe-";
 
   private static final String ADVICE =
       "If it is not mounted, or its URL is misspelt, fix that. If it is the right place, run 'fermata mark-token-store URL'";
@@ -24,14 +24,14 @@ public final class TokenStoreMark {
 
   /** Marks a place unless it has a mark. Checks it, and returns the id of the mark that it has. */
   public static String write(ObjectStore store, String id) {
-    tryConditionalWrites(store).create(NAME, (id + "\n").getBytes(UTF_8));
+    tryConditionalWrites(store, "of-set-up").create(NAME, (id + "\n").getBytes(UTF_8));
     return require(store);
   }
 
   /** Tries every kind of request that nodes make of a token store, and returns the mark's id. */
-  static String check(ObjectStore store) {
+  static String check(ObjectStore store, String node) {
     String id = require(store);
-    tryConditionalWrites(store);
+    tryConditionalWrites(store, node);
     return id;
   }
 
@@ -49,13 +49,17 @@ public final class TokenStoreMark {
     return new String(mark, UTF_8).strip();
   }
 
-  /** Returns the store, or throws if it lacks a right or a feature that nodes need. */
-  static ObjectStore tryConditionalWrites(ObjectStore store) {
+  /**
+   * Returns the store, or throws if it lacks a right or a feature that nodes need. Each node writes
+   * an object of its own, since a store may queue or refuse concurrent conditional writes of one.
+   */
+  static ObjectStore tryConditionalWrites(ObjectStore store, String node) {
+    String probe = PROBE + node;
     byte[] content = "probe\n".getBytes(UTF_8);
     try {
-      store.create(PROBE, content);
-      TokenStore.requireRefusal(store, PROBE, content);
-      store.compareAndSet(PROBE, content, content);
+      store.create(probe, content);
+      TokenStore.requireRefusal(store, probe, content);
+      store.compareAndSet(probe, content, content);
       return store;
     } catch (Unavailable e) {
       throw new Unavailable(

@@ -53,6 +53,14 @@ class SafeSetupTest {
   }
 
   @Test
+  void eachNodeTriesItsWritesOnAnObjectOfItsOwn() {
+    THREE.forEach(fleet::add);
+    found(3, true);
+    assertThat(fleet.tokenStore.list("tokens", "", 10))
+        .containsExactly("probe-n1", "probe-n2", "probe-n3", "probe-of-set-up");
+  }
+
+  @Test
   void aSingleNodeNeedsNone() {
     fleet.tokenStore = null;
     fleet.add("n1");
