@@ -59,7 +59,7 @@ The finished code ran alternately with 804cb734 on 12 cores of a quiet machine, 
 
 In the run of 4.9 s, the first 2.4 s were the crowd's arrival: 5,000 posts, failed attempts and reviews, in code that is mostly not compiled yet. Only 600 had committed by then.
 After that a team took 35 to 45 ms, or 0.3 ms for each commit, on one lane at a time. A third of that is running to the attempts, and the rest is preparing, deciding and settling them.
-The next team could begin as soon as the last one's decisions are logged, or share its worker's lane with no wait at all if it has the same home. Neither is built.
+The next team could begin as soon as the last one's decisions are logged, or share its worker's lane with no wait at all if it has the same home. Neither is built, and [larger teams showed](path-to-the-ack.md#the-hot-counter) that neither would gain much.
 
 ## Tests
 

@@ -37,7 +37,7 @@ A run that holds a released yes is rewound to before it. So a run that goes back
 - So the new run gets new tickets, and the earlier run's last one would add to the workflow's share: 8 copies for an order of 4. A cut therefore also releases what earlier runs have made of its reservation.
 
 **Wrong guess: that any change may do so.** It passed 90 seeds that were full of changes, and was committed. Seed 500000000210 then had a party that rose from one seat to two and was rewound. Its new run renewed the one seat,
-which released the two, and a rival reserved the second before the run came to its rise. Nothing was oversold. Only a cut says that the program wants fewer.
+which released the two, and a rival reserved the second before the run came to its rise. Nothing was oversold. Only a cut says that the program wants fewer. 360 seeds full of changes passed after that.
 
 A run that is rewound to before a cut needs the first number again. We saw no sound way to grant it ten copies on the promise that it will cut them.
 

@@ -63,7 +63,7 @@ The patch may still pay on many machines, where each lane has little to do and n
 A purchase's wait is eight hops and two syncs, and a hop waits for the turns of two busy lanes. Its CPU is in no one place.
 
 A position takes longer than its two hops: 3.9 ms where a hop takes 1. It waits for the lane's request in flight, every voter answers on lane 0, and the slower of two answers usually decides.
-On one machine the prepares hide that at the median, and it adds 6 to 14 ms at the p99. Through a proxy, on many machines, [it shows at the median too](where-the-time-goes.md). Three things are untried:
+On one machine the prepares hide that at the median, and it adds 6 to 14 ms at the p99. Through a proxy, on many machines, [it shows at the median too](where-the-time-goes.md). Three things were untried then, and [the path to the ack](path-to-the-ack.md) has what came of them:
 
 - Voters answer on the lane that a request arrives on. The counter must then learn of a change of members before the log acknowledges it.
 - A request takes a few spare ticks, so that a commit whose position a read has overtaken need not ask again.
