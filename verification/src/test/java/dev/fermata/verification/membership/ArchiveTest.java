@@ -308,6 +308,7 @@ class ArchiveTest {
   @Test
   void anyObjectThatIsDamagedOrMissingFailsTheCheck() {
     var old = Region.archived(1, outside, _ -> {});
+    old.logMuch();
     old.finish(ids(100));
     old.awaitCuts();
     var latest = outside.objects.firstKey();

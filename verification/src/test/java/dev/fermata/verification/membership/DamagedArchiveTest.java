@@ -28,6 +28,7 @@ class DamagedArchiveTest {
   })
   void aNewImageTakesThePlaceOfWhatIsDamaged(String folder, boolean missing) {
     var ids = IntStream.range(0, 100).mapToObj(i -> "e" + i).toArray(String[]::new);
+    old.logMuch();
     old.finish(ids);
     old.awaitCuts();
     var name = outside.objects.ceilingKey(folder);

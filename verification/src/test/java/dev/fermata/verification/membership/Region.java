@@ -207,6 +207,13 @@ final class Region {
     fleet.awaitThat("they commit", () -> rows("done").keySet().containsAll(List.of(ids)));
   }
 
+  /** Commits more than a cut holds inline, so that the archive gets an object under log/. */
+  void logMuch() {
+    var put = "{\"put\":[{\"channel\":\"ballast\",\"key\":\"k\",\"tuple\":{\"text\":\"%s\"}}]}";
+    var body = ByteString.copyFromUtf8(put.formatted("x".repeat(20 << 10)));
+    this.<Status>done(then -> clients().transact("ballast", body, then));
+  }
+
   Status status(String id) {
     return done(then -> clients().status(id, 0, then));
   }
