@@ -47,7 +47,7 @@ to nothing while starts wait at the door, and afterwards looks like a second of 
 
 ## The door: flows, refusals and Retry-After
 
-Clients may name a flow in a header, and the flows take turns at a window. So only a flow that asks for more than its share grows old enough to be refused. We did not try to find the flow in the input: only running a purchase shows its item.
+Clients may name a flow in a header, and the flows take turns at a window. So only a flow that asks for more than its share grows old enough to be refused. Only running a purchase shows its item, so [the door now does that](back-pressure.md#the-design) for those that name none.
 
 Three times the limit with three repeats makes five to nine refusals for each accepted purchase. The door allowed four early ones, so the rest took 5 s each, and the repeats outlasted the flood by 13 s. A lane that is on time now allows twelve.
 Twelve on a late lane too made 66,374 refusals in `DoorTest`, where clients repeat at once. One allowance for all of a lane's windows left 205 requests waiting in `ColdStartTest`, where 146 remain with one for each. So only the extra eight are shared.
@@ -109,13 +109,35 @@ While their work waits, starts keep an eighth of the limit. With half, as any ot
 At three tenths of the size, on three lanes, the others' p99 was 393 ms and none was refused. While the quotes came, their resumes took 11 to 15 ms. While the approvals came, the lanes were 8 ms late,
 a replicated write took 30 to 50 ms, and the others' resumes 66 to 114, though they hardly waited in the scheduler.
 
+## In the simulation
+
+The story `PostedFlood` draws a pool, a service's time and a flood of two to four times what that pool can answer. It fails if an accepted purchase aborts. **Two of its first 24 seeds did.**
+
+Homes share a sender. One of them ran its trial just as the common queue was at its top, saw ages that stood still, and took 1.1 s for the service's own time. Its pace ended, it let in three seconds of waiting starts at once, and it measured that rush as its best rate.
+So a wrong verdict has to be harmless too. The pace after a trial is now twice the best rate, and doubles in three round trips.
+
+| After a trial that finds no queue | Seeds that abort | The slowest start when a service only goes from 50 ms to 1.5 s, over eight seeds |
+| --- | --- | --- |
+| No pace | 2 of 24 | Not measured |
+| The best rate, doubling in two round trips | Not run; 0 of 64 with three | 1.6 to 3.3 s |
+| **Twice the best rate, doubling in three** | 0 of 64 | 1.4 to 2.2 s |
+
+## One owner for each backlog
+
+| Was | Is |
+| --- | --- |
+| `DeferredWorkflows`, `Overflow`, `Gathering`, and the bound in `WorkflowScheduler` | `Backlog`: a home's runnable workflows that no worker has |
+| The lines of `ActiveRuns`, with a rule of fairness of their own | Tasks in the lane's scheduler, behind a gate that is open while there is memory. So they are fair between sleepers and others too |
+| `Assignments`, `RunPermit`, `StartGates` | They stay, and hold no queue: who runs what, a run's place in the scheduler, and whether a start may pass |
+
+So accepted work waits in two places, a home's `Backlog` and a lane's scheduler, and starts wait at the `Door` before that. We did not merge the first two. One is a workflow that costs no memory and outlives its leader, and the other a task of a few milliseconds.
+
+The seven delays for batching still have no one owner.
+
 ## What stands in the way
 
-- **The first seconds of a flood.** The second halves are near the target, and the wholes are not. A gate sees a queue only after two rounds of posts, and a lane lets in a second of starts before their commits come. We did not look at those seconds one by one.
-  A bound on how fast a type's rate of starts may rise would cure both, but would delay every honest burst.
+[The first seconds of a flood](first-seconds.md) and [the flash sale's bystanders](back-pressure.md) have pages of their own.
+
 - **The pool's floor.** 96 connections carry 17,000 to 19,000 posts a second, so one post takes 5 ms with its way there and back. It needs one replicated write. A service that needs more should post many answers in one request.
 - **A mass approval is bound by the processors.** It took 401 CPU-seconds, which is 33 s of 12 cores, on nodes that had run for half a minute. 25 s need a quarter less work for each answer.
   The others' wait is the lanes' lag during the approvals. A lower target for the lag while a crowd waits would halve it, by the table above, and make the approvals half as long again.
-- **The flash sale's bystanders.** In virtual time 1% of them are refused, at eight times the capacity. On one real node with two lanes none was, and their p99 was 187 ms while 22% of the sale was refused. There the hot lane let in a third fewer starts than the other. On three nodes 11% were refused, which is the share of one shard in nine. So we guess that the hot item's lane, which serves all homes' prepares first,
-  has no room for the starts of its own home. Nothing tells the other homes to let in fewer of that flow. The driver may also have been short of cores.
-- **Backlogs still have six classes.** `StartGates` owns the decision to hold or refuse a start. `Assignments`, `DeferredWorkflows`, `Overflow`, `Gathering`, `ActiveRuns` and `RunPermit` are as they were.

@@ -60,13 +60,21 @@ which the dead shard's queue had taken. So it was left to a pass over the whole 
 
 Refusing at the door every transaction that names a dead shard would be simpler. But the repeat of one that has committed must get its outcome, and a short outage should delay and not refuse.
 
+## The fifth step
+
+The second reading had noted that a trial run could tell where the input decides the shard. That is now [built](../back-pressure.md#the-design). Once a home has left workflows on disk in an outage, it names the missing shards in its answers.
+The doors then try each start's first step, and a full backlog refuses only those that show a need for such a shard. The others may still get stuck later, so the whole type is refused at twice the bound.
+
+We also weighed dropping the bound, since parked workflows have none but the disk. But stuck ones are run again by each pass, so they are not as cheap as those.
+
 ## Verdict
 
 | | | Test |
 | --- | --- | --- |
 | Transactions that need no dead shard | **Fixed** | `MemoryBudgetTest.aTransactionIsThenRefusedOnlyIfItNeedsThatShard`, `StuckCommitsTest.theBodiesOfStuckTransactionsKeepNoOtherAtTheDoor` |
 | Workflows of other types, and of the stuck type below the bound | **Fixed**: the stuck ones cost disk, and no place | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` |
-| The stuck type beyond the bound | **Open**, and no design removes it. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | `FullBacklogTest`, which is expected to fail, and `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
+| The stuck type beyond the bound, if a first step shows the shard | **Fixed** | The first case of `FullBacklogTest` |
+| The same, if only a later step shows it | **Open** at twice the bound, and no design removes it. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | Its second case, which is expected to fail, and `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
 
 One more rule was weighed for that last row: let one start in for each of its type that ends. If one in 64 sticks, each such credit lasts for 64 starts on average, so it too only moves the end.
 
