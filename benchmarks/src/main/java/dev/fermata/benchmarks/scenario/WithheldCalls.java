@@ -96,8 +96,8 @@ final class WithheldCalls implements Scenario {
           variant == Variant.STANDBY || variant == Variant.RATE
               ? List.<String>of()
               : victims(layout);
-      long beganAt = rig.now();
       withhold(true, victims);
+      long beganAt = rig.now(); // A deploy takes seconds, and its rate holds only from its end.
       Await.sleep(terms.duration().orElse(DURING));
       var later = new Window(beganAt + Await.micros(REACTION), rig.now());
       withhold(false, victims);
