@@ -26,6 +26,13 @@ final class StartGate implements Gate {
   private static final String NO_CUT =
       "The standby's archive is not advancing, and 'fermata archive' says why. Send the same request again later.";
 
+  /** So many calls of one step to one service, and the shortest of their timeouts. */
+  record Held(int calls, long timeoutMillis) {
+    Held and(Held more) {
+      return new Held(calls + more.calls, Math.min(timeoutMillis, more.timeoutMillis));
+    }
+  }
+
   private record Operation(String service, String name) {}
 
   private final Loop loop;
@@ -34,8 +41,8 @@ final class StartGate implements Gate {
   private final RecentCount history;
   private final Map<Operation, SenderQueue> senders = new HashMap<>();
 
-  /** The services for which calls of this type are held, with the timeout of the latest. */
-  private final Map<String, Long> heldFor = new LinkedHashMap<>();
+  /** By service, the calls of this type that were held last. */
+  private final Map<String, Held> heldFor = new LinkedHashMap<>();
 
   /** By shard. */
   private final Map<Integer, Feed> feeds = new TreeMap<>();
@@ -136,8 +143,8 @@ final class StartGate implements Gate {
         .posted(now, ageMillis, post.timeoutMillis());
   }
 
-  void held(String service, long timeoutMillis) {
-    heldFor.put(service, timeoutMillis);
+  void held(String service, Held calls) {
+    heldFor.put(service, calls);
     heldAt = loop.millis();
   }
 
@@ -177,13 +184,14 @@ final class StartGate implements Gate {
   }
 
   /**
-   * A new call may wait for half of its timeout. From a quarter on, starts pass one by one, or all
-   * that wait would rush in before the first of them had made its call.
+   * A new call may wait for half of its timeout. From a quarter on, starts pass at twice the rate
+   * at which their calls leave, or all that wait would rush in before the first had made its calls.
    */
-  private double gapMillis(Map.Entry<String, Long> serviceAndTimeout) {
-    var calls = heldCalls.apply(serviceAndTimeout.getKey());
-    double part = calls.waitMillis() / serviceAndTimeout.getValue();
-    return part > 0.5 ? SHUT : part > 0.25 ? calls.millisPerCall() / 2 : 0;
+  private double gapMillis(Map.Entry<String, Held> service) {
+    var queue = heldCalls.apply(service.getKey());
+    var held = service.getValue();
+    double part = queue.waitMillis() / held.timeoutMillis;
+    return part > 0.5 ? SHUT : part > 0.25 ? held.calls * queue.millisPerCall() / 2 : 0;
   }
 
   private Optional<String> explainHeldCalls(double gapAbove) {

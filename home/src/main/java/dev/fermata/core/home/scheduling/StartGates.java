@@ -22,6 +22,7 @@ import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,14 +132,17 @@ public final class StartGates implements LeaderTask {
       }
     }
     var held = Set.copyOf(append.getHeldCallsList());
+    var byService = new LinkedHashMap<String, StartGate.Held>();
     for (var call : append.getProgress().getIntentsList()) {
       // The timeout of a patient vote begins anew for as long as it only waits for its turn.
       if (call.getTimeoutMillis() > 0
           && !call.getPrepares().getPatient()
           && held.contains(call.getCall())) {
-        of(type).held(call.getService(), call.getTimeoutMillis());
+        var one = new StartGate.Held(1, call.getTimeoutMillis());
+        byService.merge(call.getService(), one, StartGate.Held::and);
       }
     }
+    byService.forEach((service, calls) -> of(type).held(service, calls));
   }
 
   /**
