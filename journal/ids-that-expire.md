@@ -58,3 +58,7 @@ One node on one shared core, with two shards and 100 purchases a second, ran for
 | The log's files | To 99 MB in two minutes, once more to 115, and no further | No. A run of 60 s measures only this. |
 | The states | From 12 to 40 MB in ten minutes. Of one shard's 55 MB before compression, 50 were the change feed, and 1.7 timed ids. | The scenario was wrong: it shortened two retentions, and left the feed's at a day. It now sets 45 s. |
 | Resident memory | By 17 MiB a minute, to 960 | No leak. The old generation held 200 MB, of which 54 were alive, and a forced collection brought the process down to 540 MiB. With a heap limit of 24 GB, G1 had no reason to collect. |
+
+The same node then ran for 23.5 minutes with the short feed and a heap of 512 MB, and committed 138,526 purchases. The last third held 1.004 times the disk of the middle one, at 119 to 126 MiB, and 1.07 times the memory.
+Its p99 says little, since compilers shared its core, which also cost 2,795 refusals. **Memory had not levelled off:** with the heap wholly resident, it still rose by 6 MiB a minute, to 900.
+RocksDB's cache may take 170 MB there, and keeps the blocks of deleted files until it is full, so that is our guess. A run of an hour would tell.

@@ -127,7 +127,7 @@ class GrantsTest {
   void aChildHasItsParentsNamespace() {
     var child = cluster.start("delegate", UNIT).result(String.class);
     cluster.skip(Duration.ofMinutes(1));
-    assertThat(child).matches("[0-9a-f]+");
+    assertThat(child).matches("t~[0-9a-f-]{36}");
     assertThat(cluster.find(child).paused().getDetail()).contains("--to buying");
     assertThat(cluster.paused()).containsExactly(child);
   }
