@@ -2,10 +2,16 @@ package dev.fermata.warmup;
 
 import static dev.fermata.core.port.Invariants.invariant;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Logs;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.NodeRecords;
+import dev.fermata.core.schema.NodeInfo;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.memory.MemoryNode;
+import dev.fermata.memory.MemoryRecords;
 import dev.fermata.memory.Scheduler;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -16,6 +22,9 @@ import java.util.function.Consumer;
  * journal/jvm.md.
  */
 public final class Warmup {
+  /** The one service that the program calls. */
+  public static final String SERVICE = "town";
+
   private static final long SEED = 1;
   private static final int SHARDS = 3;
   private static final int SHOWS = 8;
@@ -49,6 +58,21 @@ public final class Warmup {
    */
   public static void run() {
     run((_, logs) -> logs);
+  }
+
+  /** The JAR of the warm-up's program, {@link BoxOffice}. */
+  public static ByteString program() {
+    return Program.pack(List.of(BoxOffice.class));
+  }
+
+  /** The nodes of a cluster that is in memory. */
+  public static List<NodeInfo> nodes() {
+    return WarmupCluster.NODES.stream().map(MemoryNode::info).toList();
+  }
+
+  /** Empty records for one of those. */
+  public static NodeRecords records() {
+    return new MemoryRecords();
   }
 
   /** Runs the warm-up for a test, which wraps each lane's replicas to observe them. */

@@ -12,7 +12,6 @@ import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
-import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.memory.Scheduler;
 import java.util.LinkedHashMap;
@@ -49,8 +48,8 @@ final class WarmupLoad {
   }
 
   void deploy() {
-    var jar = Program.pack(List.of(BoxOffice.class));
-    var services = Map.of("town", "http://town.invalid");
+    var jar = Warmup.program();
+    var services = Map.of(Warmup.SERVICE, "http://town.invalid");
     cluster.<Admin.Deployed>ask((lane, then) -> lane.admin().deploy(jar, services, then));
   }
 

@@ -51,7 +51,22 @@ public final class Meters {
   private final Executor scrapes =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("metrics").factory());
 
+  /** For a gateway that ends before its process does, which would keep hold of its meters. */
+  public static Meters withoutThoseOfTheProcess() {
+    return new Meters(false);
+  }
+
   public Meters() {
+    this(true);
+  }
+
+  private Meters(boolean watchesProcess) {
+    if (watchesProcess) {
+      watchProcess();
+    }
+  }
+
+  private void watchProcess() {
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),

@@ -51,6 +51,10 @@ public final class JvmFlags {
                 // The profile is flat, so less inlining gives code that compiles and runs sooner.
                 "-XX:FreqInlineSize=100",
                 "-XX:InlineSmallCode=1000",
+                // Code that profiles itself is slow, so a method only does so while the optimizer
+                // has no queue. See journal/cold-starts.md.
+                "-XX:Tier3DelayOn=0",
+                "-XX:Tier3DelayOff=0",
                 // Otherwise an exception's message changes once the code that throws it is
                 // compiled.
                 "-XX:-OmitStackTraceInFastThrow",

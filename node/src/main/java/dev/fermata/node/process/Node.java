@@ -39,9 +39,9 @@ import dev.fermata.node.transport.Address;
 import dev.fermata.node.transport.Descriptors;
 import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
+import dev.fermata.node.warmup.JitWarmup;
 import dev.fermata.replication.Replicas;
 import dev.fermata.replication.host.TokenStore;
-import dev.fermata.warmup.Warmup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -76,11 +76,6 @@ final class Node {
 
   /** The wait for replicas to stop cleanly. With every peer up, that takes one round trip. */
   private static final long MAX_REPLICA_STOP_MILLIS = 5_000;
-
-  /**
-   * After this long the node is ready even if the warm-up is not over, since CPU must be scarce.
-   */
-  private static final Duration MAX_WARM_UP = Duration.ofSeconds(25);
 
   private static final Duration BETWEEN_FILE_POLLS = Duration.ofSeconds(1);
 
@@ -357,18 +352,8 @@ final class Node {
 
   /** Runs the JIT warm-up in the background. The node is ready when that ends or times out. */
   void warmUp() {
-    var over = new CompletableFuture<Boolean>();
-    var _ =
-        over.completeOnTimeout(false, MAX_WARM_UP.toMillis(), MILLISECONDS)
-            .thenRun(() -> nodeState.setWarming(false));
-    WarmupThread.start(
-        () -> {
-          try {
-            Warmup.run();
-          } finally {
-            over.complete(true);
-          }
-        });
+    var parts = new JitWarmup.Parts(auditLogs, meters -> new Metrics(meters.registry()));
+    var _ = JitWarmup.start(parts).thenRun(() -> nodeState.setWarming(false));
   }
 
   /** Blocks until the node finds that it must not run, and returns the reason. */

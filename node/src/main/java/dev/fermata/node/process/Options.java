@@ -215,7 +215,7 @@ final class Options {
       defaultValue = "${env:FERMATA_JIT_WARMUP:-${env:FERMATA_PRELUDE}}",
       showDefaultValue = Visibility.NEVER,
       description = {
-        "At the start, simulate failures in memory, so that real ones run JIT-compiled code.",
+        "At the start, practise work and failures, so that real ones run JIT-compiled code.",
         "Default: FERMATA_JIT_WARMUP, or else on with 3 cores or more."
       })
   @Nullable Boolean jitWarmup;

@@ -1,4 +1,4 @@
-package dev.fermata.node.process;
+package dev.fermata.node.warmup;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -6,17 +6,17 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
-import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
-/** Runs the JIT warm-up on a background thread, and filters out that thread's log messages. */
+/** Runs the JIT warm-up on a background thread, and filters out the log messages of its work. */
 final class WarmupThread extends TurboFilter {
   private static final Logger LOG = LoggerFactory.getLogger(WarmupThread.class);
 
-  private final Thread warmupThread = Thread.currentThread();
+  /** The threads that a warm-up starts are muted with it. */
+  private final ThreadLocal<Boolean> muted = new InheritableThreadLocal<>();
 
   private WarmupThread() {}
 
@@ -32,14 +32,16 @@ final class WarmupThread extends TurboFilter {
   private static void perform(Runnable warmup) {
     var filters = ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList();
     var mute = new WarmupThread();
+    mute.muted.set(true);
     filters.add(mute);
+    long beganAtNanos = System.nanoTime();
     try {
       warmup.run();
     } finally {
       filters.remove(mute);
     }
-    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    LOG.info("The warm-up is over, after {} ms of CPU", NANOSECONDS.toMillis(cpuNanos));
+    long tookNanos = System.nanoTime() - beganAtNanos;
+    LOG.info("The warm-up is over, after {} ms", NANOSECONDS.toMillis(tookNanos));
   }
 
   private static void logFailure(Thread thread, Throwable failure) {
@@ -57,6 +59,6 @@ final class WarmupThread extends TurboFilter {
       @Nullable String format,
       Object[] arguments,
       @Nullable Throwable thrown) {
-    return Thread.currentThread().equals(warmupThread) ? FilterReply.DENY : FilterReply.NEUTRAL;
+    return Boolean.TRUE.equals(muted.get()) ? FilterReply.DENY : FilterReply.NEUTRAL;
   }
 }

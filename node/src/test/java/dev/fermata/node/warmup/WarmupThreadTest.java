@@ -1,4 +1,4 @@
-package dev.fermata.node.process;
+package dev.fermata.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
