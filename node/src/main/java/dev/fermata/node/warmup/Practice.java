@@ -2,6 +2,7 @@ package dev.fermata.node.warmup;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.fermata.http.Port;
 import dev.fermata.http.Request;
 import dev.fermata.http.Server;
@@ -10,6 +11,7 @@ import dev.fermata.node.loop.Threads;
 import dev.fermata.node.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -24,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 final class Practice implements AutoCloseable {
   /** The optimizing compiler takes up a method after about so many calls. */
   private static final int ENOUGH_BOOKINGS = 6_000;
+
+  /** The same for the quick compiler, in a JVM that has no other. */
+  private static final int ENOUGH_WITHOUT_OPTIMIZER = 200;
 
   /** The cluster keeps its data on the heap, and should take only a small part of that. */
   private static final long HEAP_BYTES_FOR_A_BOOKING = 512 << 10;
@@ -46,7 +51,9 @@ final class Practice implements AutoCloseable {
 
   static int usualBookings() {
     long room = Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_BOOKING;
-    return (int) Math.min(ENOUGH_BOOKINGS, room);
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    boolean optimizes = jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
+    return (int) Math.min(optimizes ? ENOUGH_BOOKINGS : ENOUGH_WITHOUT_OPTIMIZER, room);
   }
 
   void start(JitWarmup.Parts parts) {
