@@ -71,4 +71,4 @@ It would only allow a higher rate at an equal p99, and the p99 hardly follows.
 So a safe form exists. It puts one hop in the place of the second write, and so would save about 2 of 12 ms, or 5 of 41. It adds about six packets to the 11 to 20 that a purchase has.
 The model has one shard and no cancels. A cancel, a status, a backup's cut and a standby's gate would each have to wait for an attempt that may have been acknowledged.
 
-**Not built.** It becomes worth it where a sync or a round trip is long beside a lane's queue, as between regions, or once the lanes' stalls are gone.
+**Not built.** It becomes worth it where a sync or a round trip is long beside a lane's queue, as between regions, or once the lanes' stalls are gone. [A later measurement](path-to-the-ack.md#what-stands-in-the-way) shows a gain at the p99 too.

@@ -90,6 +90,13 @@ The ack was clearly shorter only on the quiet run at 4,000. In `PurchaseCountsTe
 On the quiet run at 4,000 a second, the two writes are 7.9 of the mean's 11.9 ms, and the four trips between gateway, home and shard 3.8. **One write now takes 30 to 40% off the median, and about as much off a usual slot's p99,** in five runs of six.
 That is more than [it first showed](one-write.md), at the same CPU. It is the only step left on this path that removes hops without adding work.
 
+The unsafe build acknowledges once the attempt is logged and all votes are in. By reading the code, a safe one needs three things. Only the second has [a model](one-write.md#can-the-home-still-abort-beside-a-dead-shard).
+
+1. **A successor must be able to tell whether the early position stood.** If it did, a client may have seen it, and if it did not, it must not be used. Today only the shard leader's memory knows. So the hold must log the timestamp cache's entry,
+   and a read that comes between a prepare's proposal and its apply must wait for that hold. The attempt must log its position, so its write begins only after that round trip. The unsafe build already waits for it.
+2. **A successor cannot abort beside a dead shard,** unless followers witness the votes. Without witnesses, the attempts in flight keep their holds on sound shards until the dead one returns, as those of a dead home do today.
+3. **All that ends or shows a workflow must first wait for such an attempt:** a cancel, a pause, a status, a list, a backup's cut and a standby's gate. Chains and retries can keep their two writes.
+
 ## The hot counter
 
 `bench hot-counter` ran beside each of those runs, on 12 cores, with [this patch](experiments/commit/warm-counter.patch). The target of 2 s is still missed, and neither change was taken.
