@@ -31,6 +31,9 @@ final class SplitCleaner {
   /** Each has up to 64 workflows. */
   private static final int SLICE_BATCHES = 4;
 
+  /** Each takes two reads of the store. */
+  private static final int SLICE_SEGMENTS = SLICE_KEYS / 2;
+
   /** The parts of the store that are swept, in the order of their keys. */
   private enum Part {
     CHANNELS,
@@ -123,6 +126,7 @@ final class SplitCleaner {
           if (seen[0]++ == SLICE_KEYS
               || seen[1] >= SLICE_BYTES
               || sweep.getWorkflowsCount() == SLICE_WORKFLOWS
+              || sweep.getSegmentsCount() == SLICE_SEGMENTS
               || sweep.getBatchesCount() == SLICE_BATCHES) {
             sweep.setNext(ByteString.copyFrom(key));
             return false;
