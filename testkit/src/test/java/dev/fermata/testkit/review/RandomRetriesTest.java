@@ -108,7 +108,7 @@ class RandomRetriesTest {
       case 0 -> run.send(Errands.MESSAGES, "m" + now, new Dated(note("message")));
       case 1, 2 -> cluster.put(Errands.inbox(channel), new Dated(note("inbox " + channel % 2)));
       default -> {
-        // A waiver covers whatever its retry finds, so only the record that is read first changes.
+        // After a waiver, only a change of the first record is judged.
         channel = waivedAt > 0 || random.nextInt(3) == 0 ? 0 : channel;
         long old = records[channel];
         records[channel] = note("record " + channel);
@@ -129,7 +129,9 @@ class RandomRetriesTest {
       var got = trace.get(i);
       if (got.at() >= 0) {
         boolean binds = !UNBOUND.contains(script.steps().get(got.step()).verb());
-        newestData = binds && got.at() > waivedAt ? Math.max(newestData, got.at()) : newestData;
+        // A waiver covers all that its retry finds. That reads the first record at once.
+        boolean isWaived = waivedAt > 0 && (got.step() > 0 || got.at() < waivedAt);
+        newestData = binds && !isWaived ? Math.max(newestData, got.at()) : newestData;
         continue;
       }
       long askedAt = firstSaidAt.getOrDefault(got.step(), Long.MAX_VALUE);
