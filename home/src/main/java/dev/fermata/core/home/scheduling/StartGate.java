@@ -184,14 +184,15 @@ final class StartGate implements Gate {
   }
 
   /**
-   * A new call may wait for half of its timeout. From a quarter on, starts pass at twice the rate
-   * at which their calls leave, or all that wait would rush in before the first had made its calls.
+   * A new call may wait for half of its timeout. The nearer the wait is to that, the closer the
+   * starts keep to the rate at which their calls leave. Otherwise all that wait would rush in
+   * before the first had made its calls.
    */
   private double gapMillis(Map.Entry<String, Held> service) {
     var queue = heldCalls.apply(service.getKey());
     var held = service.getValue();
     double part = queue.waitMillis() / held.timeoutMillis;
-    return part > 0.5 ? SHUT : part > 0.25 ? held.calls * queue.millisPerCall() / 2 : 0;
+    return part > 0.5 ? SHUT : 2 * part * held.calls * queue.millisPerCall();
   }
 
   private Optional<String> explainHeldCalls(double gapAbove) {
