@@ -53,8 +53,9 @@ A run that takes the reply as its request and never looks for a reply is not pau
 
 The simulation's dialogues had found only one of these, since they have one fare, no votes, no rewritten records and no waivers. `RandomRetriesTest` has those, in random scripts whose inputs carry their own times.
 Its oracle is one line: nothing that came after a call may be older than a tuple from before that call. The code before this change fails 5 of 300 of its seeds.
+Of 2,900 seeds on the new code, two failed, and both times the oracle was wrong: it blamed an input that a waived retry had itself found. After a waiver it now judges only the record that is read first.
 
-Two needless pauses showed in about 50,000 simulated dialogues. In one, a wait had missed a commit, and undoing its timeout put a message for another branch in doubt. That is fixed.
+Two needless pauses showed in about 60,000 simulated dialogues. In one, a wait had missed a commit, and undoing its timeout put a message for another branch in doubt. That is fixed.
 The other stays: a workflow that has slept and then asked is retried for a harmless change if that is noticed only after the question, and a yes that has come by then pauses it. Without that retry its sleep would be early.
 
 Ordinary seeds of the simulation have two dialogues on average. Those from 500,000,000,000 on have 60, and still cost under 4 CPU-seconds each. Their first 560 also found two faults of resized reservations.
