@@ -62,3 +62,5 @@ One node on one shared core, with two shards and 100 purchases a second, ran for
 The same node then ran for 23.5 minutes with the short feed and a heap of 512 MB, and committed 138,526 purchases. The last third held 1.004 times the disk of the middle one, at 119 to 126 MiB, and 1.07 times the memory.
 Its p99 says little, since compilers shared its core, which also cost 2,795 refusals. **Memory had not levelled off:** with the heap wholly resident, it still rose by 6 MiB a minute, to 900.
 RocksDB's cache may take 170 MB there, and keeps the blocks of deleted files until it is full, so that is our guess. A run of an hour would tell.
+
+With a short feed the soak says nothing of a cluster with the default retentions. That one grows for a day by its feed, up to 1 GiB a shard, and for a week by its outcomes.
