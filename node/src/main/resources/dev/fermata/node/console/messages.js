@@ -40,11 +40,13 @@ function compose(id, mailbox, schema, definitions, refresh) {
   const fields = h('fieldset', { className: 'bare' }, control.elements);
   const outcome = h('div', { className: 'view', role: 'status' });
   const submit = h('button', {}, 'Send');
+  let isSaved = false;
 
   async function deliver(body) {
     for (let wait = '1s'; dialog.open; wait = '20s') {
       const { status, text } = await exchange('PUT', `${path}?wait=${wait}`, body);
       if (status === 200) return [h('h2', {}, 'Its reply'), h('pre', {}, JSON.stringify(parse(text), null, 2))];
+      isSaved = true;
       fill(outcome, note('The message is saved, and has no reply yet. You may close this: the page will show the reply.'));
     }
     return null;
@@ -63,9 +65,10 @@ function compose(id, mailbox, schema, definitions, refresh) {
       const isUnknown = body !== undefined && !(failure.status < 500);
       submit.hidden = [410, 422].includes(failure.status);
       submit.disabled = submit.hidden;
-      fields.disabled = submit.hidden || isUnknown || wasUnknown;
+      fields.disabled = submit.hidden || isUnknown || wasUnknown || isSaved;
       fill(outcome, warning(failure.status === 422 && 'The workflow has refused it: ', failure.message,
-        isUnknown && ' It may have arrived. Send it again to find out: it counts only once.'));
+        !submit.hidden && (isSaved ? ' The message is saved. Send it again to see its reply: it counts only once.'
+          : isUnknown && ' It may have arrived. Send it again to find out: it counts only once.')));
     }
     await refresh().catch(() => {}); // The page tells of its own trouble.
   }
