@@ -123,3 +123,37 @@ Now the successors themselves must have it. That has a unit test, and has not ru
 
 `./fermata bench rolling-restart --variant given --rate 2700 --warm-up 25 --duration 3 --loops 4 --server-cores 0-11 --driver-cores 12-31` ran three times on a4733c413, on an idle machine. **It met its target each time:** nothing was refused, and the p99 was 90, 80 and 85 ms, against 150. Every promise held.
 A copy that never [pins its lanes](pinned-lanes.md) ran in between, with 94, 80 and 87 ms. The cores waited 1.1 to 4.8 s for their host. The rate is 60% of 4,500 a second, and this build's own limit is about 4,000 to 4,500.
+
+## Clients that leave sooner, and what the bystanders wait for
+
+**The Java client now leaves a silent node after 250 to 300 ms.** We had feared that this needs a probe every 100 ms. It does not: a busy client hears from a node all the time, so it pings only once the responses have stopped, and rests when the ping is answered.
+An idle client sends one ping after each use. A ping may take twice as long as the slowest recent one, so a distant or slow node is not left by mistake. Only a request's first try is given up in this way, so a slow link cannot starve it.
+
+The benchmark's driver is not that client. `silent-death --variant given,prompt` gives it and the stubs a like rule, with 300 to 400 ms. **That changes the benchmark, so its figures show what such a client gets, and no gain of the nodes.** The Java client itself has a test, and was not timed on real nodes.
+
+We had guessed that bystanders wait because a failover's code runs for the first time. [Deaths.java](experiments/failover/Deaths.java) froze one of three nodes on 12 cores, at 2,700 purchases a second, with prompt clients, and with a compiler that prunes no branch.
+**Not one method was deoptimized, and the bystanders still waited 200 ms.** It is one run, whose results were not checked. Two deaths at 1,500 a second on nine cores looked the same, with 137 and 143 ms.
+
+| Due after the freeze, ms | 0 | 100 | 200 | 300 | 400 | 500 | 600 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 of those that need a lost shard | 444 | 332 | 283 | 155 | 79 | 71 | 57 |
+| p99 of those that need none | 26 | 64 | 201 | 183 | 70 | 73 | 66 |
+| CPU of one survivor's three lanes in those 100 ms, in ms | 110 | 130 | 240 | 240 | 270 | 320 | 280 |
+
+So they are unharmed while the node is silent, and wait once the new leaders are in place. Two survivors then have 90% of their limit to serve, and get 250 ms of everybody else's work at once. Their lanes stay nearly full for over a second.
+**That queue is what stands in the way of 100 ms.** Two designs would shorten it, and neither was built:
+
+- Notice sooner. The backlog grows with the 180 to 200 ms of silence, but a shorter timeout brings false elections on a busy machine.
+- Serve the backlog behind fresh work, since those purchases have 500 ms. A lane's scheduler sees only a part of it. Prepares that were stranded and requests that clients repeat arrive through the same sockets as everything else.
+
+## A node that stays slow
+
+On [300 machines](where-the-time-goes.md#what-to-change-in-order), a slow node's leads stayed on followers that led other shards, while 234 machines held nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Give each shard followers that lead nothing | Rejected before: [a successor that has never led is cold](many-nodes.md#a-new-leader-that-had-never-led). |
+| Move the replicas as soon as a node is set aside | Rejected on paper. Most such spells are over in seconds, and a move copies three shards. |
+| **Move them once it has been aside for `--rebuild-after`,** if some node is empty | Chosen. It is the rule for a dead node. The lead follows through the usual slow start. |
+
+For the first 20 s and the copy, the lead is still on a busy follower. The planner's part is tested in `PlacementTest`, with up to 300 nodes. It has not run on real machines.
