@@ -172,7 +172,7 @@ def test_the_calls_of_a_killed_worker_go_to_another(adapters, proxies, id):
 
 
 def test_once_calls_and_clients_outlast_the_kill_of_a_node(workers, nodes, id):
-    """It comes last, since the node stays down."""
+    """The node stays down, so the cases after this one must name all nodes."""
     for it in workers:
         it.start(id + it.name, "slow", seconds(LEASE + 2), once=True)
         it.adapter.await_events(id + it.name, 1)

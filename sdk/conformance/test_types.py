@@ -65,18 +65,20 @@ WORDS = r'kilos|gifts|SMALL|Card|from(?=:|"|;)|(?<=")(ship|weigh|boxes|pack|pack
 
 
 @pytest.fixture(scope="module")
-def url(nodes, tmp_path_factory):
+def urls(nodes, tmp_path_factory):
+    """All of them, since an earlier case has killed a node."""
+    all_urls = ",".join(node["http"] for node in nodes)
     folder = tmp_path_factory.mktemp("shapes")
     subprocess.check_call([JAVA / "javac", "-cp", LIBRARIES, "-d", folder / "classes", HERE / "Shapes.java"])
     subprocess.check_call([JAVA / "jar", "-cf", folder / "shapes.jar", "-C", folder / "classes", "."])
-    fermata("deploy", folder / "shapes.jar", "--cluster", nodes[0]["http"], "--service=packer=pull")
-    return nodes[0]["http"]
+    fermata("deploy", folder / "shapes.jar", "--cluster", all_urls, "--service=packer=pull")
+    return all_urls
 
 
-def write(code, url, suffix):
+def write(code, urls, suffix):
     """Returns the names of the right file, and of those that have one mistake each."""
-    fermata("types", INSTALLED / f"shapes{suffix}", "--cluster", url)
-    code = code.replace("URL", url)
+    fermata("types", INSTALLED / f"shapes{suffix}", "--cluster", urls)
+    code = code.replace("URL", urls.replace(",", '", "'))
     wrong = {f"wrong{it.end()}{suffix}": f"{code[:it.end()]}x{code[it.end():]}" for it in re.finditer(WORDS, code)}
     for name, text in {f"right{suffix}": code, **wrong}.items():
         (INSTALLED / name).write_text(text)
@@ -90,8 +92,8 @@ def files_with_errors(*command):
     return set(re.findall(r"^([\w./-]+)[(:].* error", report, re.MULTILINE))
 
 
-def test_typescript(url):
-    right, wrong = write(TYPESCRIPT, url, ".mts")
+def test_typescript(urls):
+    right, wrong = write(TYPESCRIPT, urls, ".mts")
     tools = ROOT / "sdk/typescript/node_modules"
     options = ["--strict", "--module", "nodenext", "--typeRoots", tools / "@types", "--types", "node"]
 
@@ -99,17 +101,17 @@ def test_typescript(url):
     assert subprocess.check_output(["node", "right.mjs"], cwd=INSTALLED, text=True, timeout=120) == "7 8\n"
 
 
-def test_python(url):
-    right, wrong = write(PYTHON, url, ".py")
+def test_python(urls):
+    right, wrong = write(PYTHON, urls, ".py")
     python = INSTALLED / "venv/bin/python"
 
     assert files_with_errors(python, "-m", "mypy", "--strict", right, *wrong) == wrong
     assert subprocess.check_output([python, right], cwd=INSTALLED, text=True, timeout=120) == "7 8\n"
 
 
-def test_a_file_that_somebody_else_wrote_is_left_alone(url, tmp_path):
+def test_a_file_that_somebody_else_wrote_is_left_alone(urls, tmp_path):
     own = tmp_path / "own.py"
     own.write_text("print('mine')\n")
     with pytest.raises(subprocess.CalledProcessError):
-        fermata("types", own, "--cluster", url)
+        fermata("types", own, "--cluster", urls)
     assert own.read_text() == "print('mine')\n"
