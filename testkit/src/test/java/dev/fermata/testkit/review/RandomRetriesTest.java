@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -32,6 +34,9 @@ class RandomRetriesTest {
   private static final List<Verb> SAYINGS = List.of(Verb.MAIL, Verb.ASK, Verb.ASK_ABOUT_THE_LAST);
   private static final List<Verb> UNBOUND = List.of(Verb.PEEK, Verb.PIN, Verb.GLANCE);
 
+  private static final AtomicInteger RUNS = new AtomicInteger();
+  private static final AtomicInteger COMMITS_AFTER_A_REWIND = new AtomicInteger();
+
   private final TestCluster cluster = TestCluster.of(Errands.class);
   private final Map<Integer, Long> firstSaidAt = new HashMap<>();
   private final long[] records = new long[Errands.CHANNELS];
@@ -45,11 +50,18 @@ class RandomRetriesTest {
     return LongStream.range(from, from + Long.getLong("seeds", 50));
   }
 
+  /** A build that paused every rewound run would pass the oracle. */
+  @AfterAll
+  static void manyRunsNeedNoOperator() {
+    assertThat(COMMITS_AFTER_A_REWIND).hasValueGreaterThanOrEqualTo(RUNS.get() / 10);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void noReplyCountsForDataThatCameAfterIt(long seed) {
     var random = new Random(new Random(seed).nextLong());
     var script = script(random);
+    RUNS.incrementAndGet();
     for (var operation : List.of(Errands.MAIL, Errands.ASK)) {
       cluster.stub(operation, Words.class).answer(this::hear);
     }
@@ -76,6 +88,7 @@ class RandomRetriesTest {
 
     if (run.status().hasEnding()) {
       judge(script, run.result(Trace.class).got());
+      COMMITS_AFTER_A_REWIND.addAndGet(waivedAt == 0 && run.status().getRewinds() > 0 ? 1 : 0);
     }
   }
 
