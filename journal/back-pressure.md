@@ -23,14 +23,13 @@ So the queue stood in the replicated writes and on other lanes, where the lag do
 ## The design
 
 **A start is tried before it is accepted** (`FirstStep`). The node that is asked runs the program on the input, grants every read of exact copies, and stops at the first wait. That shows the keys which the workflow needs first, and nothing of it is kept.
-The first key takes 8 µs, and the whole first step of a purchase 45 to 50. It is done only for starts that join a standing queue, or while their home names a scarce shard. One mechanism thus gives three things:
+The first key takes 8 µs, and the whole first step of a purchase 45 to 50. It is done only for starts that join a standing queue, or while their home names a scarce shard. The whole step is run only while a shard is dead. One mechanism thus gives three things:
 
 - A start that names no flow is in the flow of its first key.
-- Starts that need a busy shard get a window of their own at the door, and a gate of their own at the home.
+- Starts whose first key is on a busy shard get a window of their own at the door, and a gate of their own at the home.
 - A full backlog for a dead shard [refuses only those that need it](bugs/97-full-backlog-refuses-bystanders.md#the-fifth-step).
 
-**A shard says how long commits wait for it**, in each vote and each check, if that is over 50 ms (`BusyShards`). Its homes then let in the starts that need it at 0.5 to 1.25 for each commit that it serves (`Feed`).
-If most of a type's commits come there from later steps, as for a busy buyer, the same pace holds for all of that type's starts.
+**A shard says how long commits wait for it**, in each vote and each check, if that is over 50 ms (`BusyShards`). Its homes then let in the starts whose first key is there at 0.5 to 1.25 for each commit that it serves (`Feed`).
 
 **The limit stops growing while the lane's writes queue** (`WriteTimes`). It then goes back to its resting value of 128, and no lower, so that a slow network or disk cannot throttle an idle lane.
 
@@ -46,7 +45,8 @@ All in virtual time, one seed each. A cell has the accepted purchases of the rus
 | The busy lane's own home is paced too | 1,660; 1,390; 286 | 2,410; 576; 384 | 5,067; 1,105; 499 | 7,652; 734; 711 |
 | The allowed wait is 50 ms plus twice the usual one, and lag is left out | 2,169; 1,516; 350 | 4,981; 715; 458 | 7,167; 674; 493 | 7,778; 747; 705 |
 
-What landed is the last row, except that lag counts up to the length of the queue. We did not repeat the table for that.
+All of those rows but the first also paced a whole type, if most of its commits came to the shard from later steps. That [was removed](#a-collapse-of-our-own), so the third column no longer holds.
+What is left is the last row, except that lag counts up to the length of the queue, and that a wait must be seen twice in a row. We did not repeat the table for that.
 
 - **An absolute threshold lost.** In an even flood every lane is busy, and the slow loop through the homes then replaced each lane's quick one. Commits fell from 530 to 280 a second.
 - **Lag alone must not count.** We found that by reading. A lane that is late whatever its load would say so for ever, and half a start for each commit would then starve all that needs it.
@@ -64,8 +64,18 @@ Three nodes on six shared cores, with two lanes each. The sale offers 4,500 a se
 | With `Feed` | 52% | 0 | 575 ms |
 | Also with `WriteTimes` and [the ramp](first-seconds.md), and no flow named | 31% | 0.1% | 370 ms |
 
+## A collapse of our own
+
+The first design passed in virtual time and in the flash sale. In an ordinary flood on 12 quiet cores it then **halved the goodput in two runs of three**: from 6,700 to about 3,000 a second after four seconds, with 11 and 12 s to recover.
+We found three causes by reading, and removed them together, so we do not know which mattered most.
+
+- One pause between a prepare's arrival and its turn made the shard busy, and that was remembered for 6 s.
+- Meanwhile each door ran the whole first step of every arrival. At 40,000 arrivals a second that is two lanes, which kept some shard busy. Virtual time charges nothing for a program's steps.
+- A shard with a popular buyer paced all starts of the type, at half a start for each commit. The commit before "keep back-pressure to what is known to feed a standing queue" has that code, and its test.
+
 ## What is left
 
+- A rush that only a later step brings to a shard, as by one buyer, is not slowed.
 - Transactions are not paced. They name their keys, so the door could give them the same windows.
 - At a home, the starts that need a busy shard wait in order of arrival. Where each door sends only a few a second, as on hundreds of nodes, a buyer of another item on that shard waits with the rush, and may be refused with it.
 - A first step that reserves, or that reads by a pattern, shows no key or only one.

@@ -122,6 +122,15 @@ So a wrong verdict has to be harmless too. The pace after a trial is now twice t
 | The best rate, doubling in two round trips | Not run; 0 of 64 with three | 1.6 to 3.3 s |
 | **Twice the best rate, doubling in three** | 0 of 64 | 1.4 to 2.2 s |
 
+## Calls that Fermata withholds
+
+`bench withheld-calls` takes a standby's store away, kills a shard's majority with and without a standby, and gives the suppliers a rate for a third of the trade. Its first runs on quiet cores met the target but for the rate, where 45 of 10,000 later purchases timed out.
+
+The gate let starts in unpaced while the wait was under a quarter of the timeout, and from there at two starts for each call that left, although each start makes ten. A home gets its permits in bunches, so each bunch made the wait look short, and all that had waited rushed in.
+The gap between starts is now the time that their calls take to leave, times the wait as a part of half the timeout.
+
+Five nodes and their driver on three busy cores also missed the other targets: 26 later purchases timed out under a standby, and 14 bystanders of a dead shard were refused. We did not look into those runs.
+
 ## One owner for each backlog
 
 | Was | Is |

@@ -46,6 +46,9 @@ final class WithheldCalls implements Scenario {
   /** The suppliers' rate allows this part of the trade. */
   private static final double ALLOWED_BY_RATE = 1 / 3.0;
 
+  /** So much of that must be used. The slack of a rate keeps it under 91%. */
+  private static final double RATE_USED = 0.8;
+
   private enum Variant {
     /** The store of a standby is away. */
     STANDBY,
@@ -109,7 +112,7 @@ final class WithheldCalls implements Scenario {
       } else if (variant == Variant.RATE) {
         long commits = Figures.of(history, later).committed();
         double allowed = ALLOWED_BY_RATE * load.rate() * later.seconds();
-        card.note("rateUsedShare", commits / allowed);
+        card.atLeast("rateUsedShare", commits / allowed, RATE_USED);
       }
       card.checked(rig.check(history, (long) (load.rate() * load.warmUp().toSeconds() / 2)));
     }
