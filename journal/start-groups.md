@@ -12,7 +12,7 @@ journal/experiments/tail/run . --shards 9 --rate 6000 --warm-up 35 --duration 30
 python3 journal/experiments/tail/analyse.py cores phases lane_use activities long_turns collector episodes
 ```
 
-We did not measure the tracer's own cost. A traced run took 1.80 ms a purchase at 6,000 a second, where untraced ones take 1.70 to 1.82.
+We did not measure the tracer's own cost. A traced run took 1.80 ms a purchase at 6,000 a second, where untraced ones on a fairly quiet host took 1.70 and 1.82.
 
 ## Where the time goes
 
@@ -40,12 +40,12 @@ One run of that command, before the groups, on a 32-vCPU AMD EPYC machine whose 
 
 A lane's µs for each purchase: the program's steps 286, applying commands and what follows from them 276, reading sockets 207, writing 168, responses 139, making entries 46, replication 36, starts 32, saves 22.
 
-**The slowest purchases come in spells, and not one by one.** Here four spells of 0.8 to 3.7 s had 95% of them. In a spell every phase is two to four times as long, since turns are. The long turns consist of the same work as the short ones.
+**The slowest purchases come in spells, and not one by one.** Here four spells of 0.8 to 3.7 s had 95% of them. In a spell most phases are two to four times as long, since turns are. The long turns consist of the same work as the short ones.
 
 | Suspect | Finding |
 | --- | --- |
 | **The lanes are full** | At 6,000 a second they have no slack, so whatever slows them a little multiplies their turns. The concurrency limit steps in at a lag of 8 ms, which is an ack of over 100 ms. |
-| **Young collections** | Each takes 730 ms, and some node is in one for 39 to 43% of the time. All but one of the eight largest spells of two runs had one. At a lighter load on eight cores, collections had 13 to 18% of the time and 55 to 100% of the slowest purchases. |
+| **Young collections** | Each takes 730 ms, and some node is in one for 39 to 43% of the time. All but one of the eight largest spells of two runs had one. In seven runs on eight cores, collections had 13 to 20% of the time and 45 to 100% of the slowest purchases. |
 | Compactions and huge pages | They deepen a spell. Making huge pages took 0.3 of a core on each node for most of a minute, while the heap grew on a busy machine. |
 | The first scrape of `/metrics` | The benchmark makes it as its window begins, and the compilers then work for an extra 0.3 s. In six of ten traced runs one of the largest spells began just then. We did not test a run without it. |
 | Saves | The only long single step: 4 ms, four times a second on each lane, and 14 at most. That is 1.6% of the time. Two fifths of it write channels, a third workflows, and an eighth the list of unindexed ones. |
