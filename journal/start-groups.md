@@ -130,6 +130,25 @@ The *usual p99* is the median of the windows' p99s, which a single spell does no
 
 Each median p99 is better, but the ranges overlap, and on the quietest pair the groups lost at two rates of three. **These runs do not show a gain.**
 
+So one traced cluster on 12 cores switched every 2.5 s, for 68 s at each rate, with its driver on six other cores. Light work ran on the rest of that machine. Nothing was refused, and every promise held.
+
+| A second | Groups | Ack, p50 / p90 / p99 ms | Usual p99 | Submit to first call, p50 / p99 | CPU ms |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | No | 14 / 26 / 44 | 31 | 14 / 44 | 2.38 |
+| | **Yes** | 13 / 21 / **33** | 28 | 44 / 76 | 2.21 |
+| | Yes, with a limit of 400 or more | 13 / 21 / 37 | 26 | 44 / 78 | 2.20 |
+| 5,000 | No | 32 / 64 / 143 | 61 | 35 / 292 | 1.98 |
+| | **Yes** | 26 / 44 / **64** | 55 | 61 / 133 | 1.95 |
+| | Yes, with that limit | 30 / 57 / 84 | 75 | 66 / 163 | 1.98 |
+| 6,000 | No | 30 / 49 / 71 | 64 | 35 / 189 | 1.73 |
+| | **Yes** | 23 / 39 / **56** | 47 | 58 / 138 | 1.65 |
+| | Yes, with that limit | 24 / 40 / 62 | 56 | 59 / 143 | 1.67 |
+
+**The groups stay.** At each rate they took a tenth to a quarter off the usual p99, and 2 to 7% off the CPU, for a start that is 23 to 30 ms later. The higher limit gained nothing, so our guess about it was probably wrong.
+We do not know why 5,000 was slower than 6,000; its lanes were pinned for only four fifths of the time. At 6,000, 93% of the slowest purchases met a young collection, and the p99 outside collections was 51 ms.
+
+**Not measured:** the groups on real machines, in a flood, during a failure, or for workflows that end at once.
+
 ## What stands in the way
 
 - **The lanes' CPU.** They take 1.42 ms a purchase at 6,000 a second, and nine lanes have 1.12 at 8,000. To hold 50 ms they also need slack for a collection, which makes about 0.9. No cure of the tail can supply that.
