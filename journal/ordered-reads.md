@@ -46,7 +46,7 @@ A put in a batch of 2,000 took 46, 38 and 39 µs with no index, 38, 32 and 36 wi
 Pages were not timed beside a load of purchases.
 
 The worst gap was the first read of all buyers, just under the timeout. The merge asked each shard for 16 rows and then for the rest, and each request was a whole scan. A shard that scans now gives a slice of rows, whatever it was asked for.
-A time in UTC is now padded, and not parsed. Both changes came after the runs above.
+A time in UTC is now padded, and not parsed. Both changes came after the runs above, and their gain was not timed. So the manual still has the first reads of those runs.
 
 [inbox.py](experiments/space/inbox.py), on one node with three shared cores, one run: a sorted and counted page took 8 ms for an inbox of 100, 23 for 1,000 and 137 for 10,000 (medians; the longest were 27, 39 and 304).
 
