@@ -69,6 +69,8 @@ The quorum's rule is the same, so [its model](leaderless-counter.md#the-model) s
 That copy must change in the task that changes the log, before any message can tell of it. The replication module's simulation now checks that after every send.
 **Wrong guess: that telling the watcher after each message and tick is enough.** That check failed in dozens of seeds, on incarnations that had risen elsewhere in a task. The log itself now reports those.
 
+The planted `counter-without-write-back` now falls at seed 29, where it fell at 2 to 4, probably since most simulated askers are voters, which seldom need a second round. `PositionsTest` pins that rule.
+
 | Not built | Why |
 | --- | --- |
 | Spare ticks for an overtaken commit | The read that overtook it has a later tick than any spare one of the same request. A later request's spare would do, but asking again costs 0.2 ms in the mean. |
