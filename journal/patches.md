@@ -17,9 +17,10 @@ A migration went only to the latest deploy, so those workflows missed every late
 Only a migration can make an answer false, since only then does new code meet an old journal. Its replay counts how often each branch passes each name that the memo lacks. Those first passes are false from then on.
 A workflow that is never migrated writes the memo once for each name, so that a later migration knows that name. One that calls no patch pays nothing.
 
-Four cases needed more than that:
+Five cases needed more than that:
 
 - **The places after the last event.** The old program has run on from its last event to the waits that are open, so those places are passed too. A workflow that has never appended has passed none.
+- **An append in the middle of a slice.** A branch that was forked but has not run yet has not put its name into the memo, so a second migration took that name for new (seed 500000010588, 1 of 1,600). The old program's replay now also lists the names that it asks. If that replay fails, the memo alone decides.
 - **A failed workflow.** The old side may be the very code that threw. If the migration is refused and the old program has stopped, it is tried once more with true for the places after the last event.
 - **A retry that owes deeds.** The first version counted only what the migration's replay reaches. A retry that sleeps again reaches its later mails only days afterwards, would have mended them, and would have been paused for the old ones.
   The memo now lists the deeds that were owed at the migration. New names are false until those are made again.

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.KnownPatches;
 import dev.fermata.core.schema.journal.KnownPatches.Patch;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,11 +28,13 @@ public final class Patches {
   static final class Trial {
     private final boolean hasRun;
     private final boolean hasStopped;
+    private final Set<String> oldNames;
 
     /** By each name that it has asked, the places that this trial has found passed. */
     private final Map<String, Map<Long, Integer>> asked = new TreeMap<>();
 
-    private Trial(boolean hasRun, boolean hasStopped) {
+    private Trial(boolean hasRun, boolean hasStopped, Set<String> oldNames) {
+      this.oldNames = oldNames;
       this.hasRun = hasRun;
       this.hasStopped = hasStopped;
     }
@@ -58,10 +61,18 @@ public final class Patches {
    *
    * @param hasStopped whether that program has failed before its next wait, and so may not have
    *     come to the places that follow its last event
+   * @param oldNames the {@link #names} of that program's replay. The memo can lack some, if the
+   *     last append came in the middle of a slice
    */
-  public void takeOver(History history, boolean hasStopped) {
+  public void takeOver(History history, boolean hasStopped, List<String> oldNames) {
     boolean hasRun = history.getUntil() > 0 || history.getAppended();
-    interpreter.ledger().notes.patches = new Trial(hasRun, hasStopped);
+    interpreter.ledger().notes.patches = new Trial(hasRun, hasStopped, Set.copyOf(oldNames));
+  }
+
+  /** Those that the workflow's own program is known to have. */
+  public List<String> names() {
+    var patches = known.getPatchesMap().entrySet().stream();
+    return patches.filter(it -> !it.getValue().getIsDormant()).map(Map.Entry::getKey).toList();
   }
 
   /** The memo that a migration must store, if the replay has changed it. */
@@ -90,6 +101,9 @@ public final class Patches {
     trial.asked.forEach(
         (name, passed) -> {
           var patch = next.getPatchesOrDefault(name, Patch.getDefaultInstance()).toBuilder();
+          if (isInDebt && !isAnOlderDebt && trial.oldNames.contains(name)) {
+            patch.setPrecedesTheDebt(true);
+          }
           next.putPatches(name, patch.clearIsDormant().putAllPassed(passed).build());
         });
     var memo = Intent.newBuilder().setKind(Intent.Kind.MEMO).setCall(key);
@@ -109,7 +123,8 @@ public final class Patches {
     if (trial != null) {
       var passed = trial.asked.computeIfAbsent(name, _ -> new TreeMap<>());
       Budget.PATCHES.check(trial.asked.size());
-      isPassed |= isNew && !isCounted && isBehindTheOldProgram(trial);
+      isPassed |=
+          isNew && !trial.oldNames.contains(name) && !isCounted && isBehindTheOldProgram(trial);
       if (isPassed) {
         passed.put(branch.path, pass + 1);
       }

@@ -138,6 +138,7 @@ public final class MigrationCheck {
     asked.addTo(baseline);
     businessKeys.addTo(baseline, program, execution.notes());
     return baseline
+        .addAllPatches(execution.interpreter().patches().names())
         .addAllUnreadAnswers(new UnreadAnswers(program, execution, history).readable())
         .addAllTroubles(runaway || pause instanceof Pause.Aborted ? List.of(STOPPED) : List.of())
         .addAllTroubles(revivedCalls(execution, history, pause).keySet())
@@ -188,7 +189,8 @@ public final class MigrationCheck {
       }
     }
     var execution = open(history);
-    execution.interpreter().patches().takeOver(history, patchesAfterTheEnd);
+    var oldPatches = question.getBaseline().getPatchesList();
+    execution.interpreter().patches().takeOver(history, patchesAfterTheEnd, oldPatches);
     var journal = execution.journal();
     var premises = new Premises(execution, question.getBaseline());
     var terms = new AnswerTerms(program, execution, question);

@@ -113,7 +113,7 @@ public final class TracedReplay {
    */
   public static TracedReplay ofAnother(Program program, History history, int maxEntries) {
     var tracedReplay = new TracedReplay(program, history, maxEntries);
-    tracedReplay.interpreter.patches().takeOver(history, false);
+    tracedReplay.interpreter.patches().takeOver(history, false, List.of());
     tracedReplay.run();
     return tracedReplay;
   }
