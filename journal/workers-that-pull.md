@@ -94,6 +94,10 @@ One run each on 188623ab4, with three nodes on 12 cores, nine shards, and 7 s at
 
 The first two lost on paper. The answers of old workflows have a queue of their own, so a poll passes both.
 
+We first queued the poll only in the class below answers, and took that for enough. But the answers of old workflows are one flow, and a flow that has used its share waits while lower classes pass.
+With [stubs that claim without bound](experiments/unbounded-stub-workers.patch), `pulled-backlog --scale 0.1` on two cores then still repeated calls, and answers timed out in the queue.
+With the poll in that very flow, the same command repeated none of 105,304 calls. That is one run each. A home still cannot see answers that wait inside a worker.
+
 ## What stands in the way
 
 - Each pulled call is put into the queue's index and deleted again, and the dispatcher scans the store for it, even if a poll is waiting. Offering a new call from memory would save the scan.
