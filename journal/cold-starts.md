@@ -1,7 +1,7 @@
 # Cold starts
 
 **A node now also warms up with ordinary work over real loops, sockets and a real gateway. That does far more than any setting of the compilers.**
-On one node it took the p99 of the first two seconds from 3.8 s to under 0.25 s. On three nodes the target was met in one run of three, so **it is still missed.**
+On one node it took the p99 of the first two seconds from 3.8 s to under 0.25 s. On three nodes the target was met in the last three runs, and in one of three before those. **But a rolling restart, which had met its target, now misses it, and this change may be the cause.**
 Earlier tries are in [jvm.md](jvm.md#cold-starts) and [restarts-and-deaths.md](restarts-and-deaths.md#cold-starts).
 
 ## What the compilers did
@@ -69,3 +69,30 @@ Another cluster ran on the machine's other half. Every promise held in each run.
 | p99 in the next 10 s | 50 | 266; 53; 126 | **2,361**; 82; 48 |
 
 The other half ran the change with other flags, once each. With C2 at 1,000 calls it refused 1,706, without late profiles 3,064, and with no branch pruned 3,462.
+
+Three more runs followed on 9df778cc1, on a machine whose memory had been touched beforehand, with `--warm-up 12 --duration 3`. That commit also has [start groups](start-groups.md), and the old build did not run beside it.
+So the difference from the table above is not this change's alone. The cores waited 16, 3 and 12 s for their host, and every promise held.
+
+| | Target | |
+| --- | --- | --- |
+| Ready after, s | 20 | 18.2; 18.4; 18.4 |
+| Refused | 0 | 0; 0; 0 |
+| p99 in the first 10 s, ms | | 164; 150; 199 |
+| p99 in the next 10 s | 50 | 30; 42; 35 |
+
+## What it may cost a rolling restart
+
+A restarting node now keeps its four cores busy for 15 s. Where nodes share cores, as in the benchmark, it takes them from the two that carry all the load.
+The same three runs had `rolling-restart` and `silent-death --variant given,prompt` beside them, at 2,700 a second.
+
+| | Target | [Earlier](restarts-and-deaths.md) | 9df778cc1 |
+| --- | --- | --- | --- |
+| A rolling restart: p99 in ms | 150 | 90; 80; 85 | **248**; 136; **203** |
+| The same: refused | 0 | 0; 0; 0 | **554; 187; 507** |
+| A dead node's return: p99 | 100 | 84; 77 | **607; 140; 113** |
+| The same scenario: refused | 0 | 0; 0 | **1,064**; 0; 0 |
+
+That commit also had two new rules of admission, which refused starts on real machines whose lanes were half idle, and were then changed. So these runs cannot name the cause.
+
+[A patch](experiments/failover/no-practice-beside-warm-peers.patch) ends the practice once the view shows that most nodes are warm, since a slow start then protects the clients. In one run on a busy machine, which still had one of those two rules,
+**it did not help:** the p99 was 244 ms, and 1,121 starts were refused. The waits of up to 3 s began six to eight seconds after a node's stop and lasted for five, in two of the three turns. It was not applied.
