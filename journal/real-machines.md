@@ -1,0 +1,9 @@
+# The peak on real machines, with a death
+
+## The questions, written before any machine was borrowed
+
+One machine cannot answer these. Its packets are nearly free, a dead process there resets its connections, and 32 cores cannot hold the nodes with their load.
+
+| Question | The smallest cluster that answers it |
+| --- | --- |
+| With TLS and a real token store, what do six machines make of the brief's peak, and of the silent death of one? Is today's code better there than `804cb734`? Which of lanes, shards and packets sets the limit? | Six machines of 4 cores, and three of 8 for the load. Both builds run on the same machines |
