@@ -9,3 +9,4 @@ One machine cannot answer these. Its packets are nearly free, a dead process the
 | With TLS and a real token store, what do six machines make of the brief's peak, and of the silent death of one? Is today's code better there than `804cb734`? Which of lanes, shards and packets sets the limit? | Six machines of 4 cores, and three of 8 for the load. Both builds run on the same machines |
 | Does every promise hold when machines really lose their unsynced writes under load: one, a zone, and then all, with their tokens in an S3 server? | The same |
 | The lanes there wait for a core almost as long as they run. Do priorities, time slices, pinning, fewer lanes or a larger heap cure that? | The same |
+| On 300 cores, what sets the p99 at 50,000 a second today, and what does the loss of a zone cost at 30,000? | 37 machines of 8 cores, and twelve of 8 for the load |
