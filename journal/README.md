@@ -41,6 +41,11 @@ that was busy with other work; the pages say which.
 | [Large and busy reads](large-and-busy-reads.md) | Shards scan side by side, and a read waits only for decisions |
 | [Expiry](expiry.md) | Seconds, local times, fast clocks and large channels |
 | [The test loop](test-loop.md) | From 48 minutes to 14, with no core pinned |
+| [Stale replies](stale-replies.md) | Which replies a retry may get, and the wrong answers that one pair of positions gave |
+| [Patches and ramps](patches.md) | `flow.patched`, a deploy for a share of the starts, and `migrate --to` |
+| [Changing reservations](changing-reservations.md) | Resizing and renewing by a new ticket beside the old |
+| [Ordered reads](ordered-reads.md) | Indexes on demand, a claim up to the last row, and an inbox without an index |
+| [Types](types.md) | JSON Schemas, and types for TypeScript and Python |
 
 | The cluster | |
 | --- | --- |
@@ -135,6 +140,13 @@ that was busy with other work; the pages say which.
 | [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |
 | [Scaling out](scaling-out.md) | Packets that share no write, the worst machine, and a connection that was deaf |
+| [Real machines](real-machines.md) | Six machines with a death, 300 cores with a lost zone, 300 machines under power cuts, and the tuning that gained nothing |
+| [Start groups](start-groups.md) | What the slowest 1% wait for, and why a busy cluster starts workflows in groups |
+| [The path to the ack](path-to-the-ack.md) | Its sixteen hops, shorter positions, and the cuts that lost |
+| [The machine code](machine-code.md) | No flag of the JVM wins; a log index without objects |
+| [Back-pressure](back-pressure.md) | A busy shard slows the homes that feed it; trying a start's first step |
+| [The first seconds](first-seconds.md) | A flood's onset and a crowd's answers, second by second |
+| [Cold starts](cold-starts.md) | What the compilers do after a start, and why the warm-up uses real sockets |
 
 | Proof | |
 | --- | --- |

@@ -268,12 +268,18 @@ The oldest contender left the line to rewind, which never ended where a home had
 
 803 and 1492 are now stated limits, since no runtime can prevent them.
 
-## Open seeds
+## Found while the peak and the new features were built
 
-Of 5,000 new seeds on c5d288c0d, three failed. Each also fails on a4733c413. None has a test or a known cause yet.
+| What went wrong | Found by | Cause and cure |
+| --- | --- | --- |
+| **A purchase bought at a changed price on an old yes.** Ten more wrong answers had the same root. | Seed -730000367, new crowded seeds, and reading | [Stale replies](stale-replies.md) (`StaleRepliesTest`, `RandomRetriesTest`) |
+| A needless pause, after a balance and a fare had turned false together | Seed 730000169 | A review now passes on how far replies had followed |
+| **A token store let former members serve old data,** in three set-ups | Reading | [Proving disks](proving-disks.md) (`OldDisksTest`) |
+| A replica that needed a copy did not say that its group waited for an operator | Seed 730003551 | [Proving disks](proving-disks.md#seed-730003551) |
+| Accepted purchases aborted in a flood whose answers are posted | Seeds 3000000000007 and 3000000000015 | [The pace stays after a trial](owed-answers.md#in-the-simulation) (`PostedFlood`) |
+| An ordered read's claim lacked its last row, so a phantom could commit. Another never ended on a lane with more shards than its queue holds. | The simulation | [Ordered reads](ordered-reads.md) |
+| A rewound run that renewed a reservation released the earlier run's larger ticket | Seed 500000000210 | [Changing reservations](changing-reservations.md) (`ChangedReservationsTest`) |
+| A split's sweep read too much in one turn | Seed 500000000003 | It takes 128 segments of the feed at a time. It has no test of its own. |
+| `init` failed on 37 nodes, which all probed the token store with one object | [Real machines](real-machines.md) | Each node has an object of its own (`SafeSetupTest`). It then worked on 300. |
 
-| Seed | What its trace shows |
-| --- | --- |
-| -730000367 | **A wrong answer.** A dialogue read a fare, and its yes was put before the fare changed at 9,935 ms. It took that yes at 10,303 ms, in a single look after a sleep. After a failover of its home, its commit found the fare false. It was retried from its start and not paused, took the same yes again, and bought at the new fare. |
-| 730000169 | A needless pause, after a balance and a fare had turned false together. |
-| 730003551 | A stall, with no token store. n2 was evicted and its log rotted while n3 was drained, and n1 was waiting for a copy. The group then asks for an operator. We did not find out why n1 lacked its proof, or why the simulated operator did nothing. |
+Later loads have given most of these seeds other courses.
