@@ -12,3 +12,102 @@ One machine cannot answer these. Its packets are nearly free, a dead process the
 | On 300 cores, what sets the p99 at 50,000 a second today, and what does the loss of a zone cost at 30,000? | 37 machines of 8 cores, and twelve of 8 for the load |
 | At the brief's size, with a million branches parked, does every promise hold under kills and power cuts, and how long do the peak's purchases wait? What did the quicker positions gain there? | 300 machines of 3 cores, and eight of 8 for the load |
 | The 300 machines refused starts beside idle lanes. Is that the machines, or did the changes to admission make it worse? And how do today's code and `804cb734` compare, warm, across a death? | Six machines of 4 cores and three of 8, with all three builds in turn |
+
+## Method
+
+The tools and the purchase are those of [the first table](where-the-time-goes.md#method): 3 to 18 suppliers, an approval after 10 s, and clients that ask any node. Nodes had their default flags, heap included.
+[`seconds.py`](experiments/where-time-goes/seconds.py) gives the waits over time, and [the results](experiments/where-time-goes/results-5f160fdd.txt) have more than this page. A death is a partition of one machine, and then a kill.
+Waits are in ms, from when the approval was due until the client had the ack.
+
+**Each figure is one run, and the hosts took a tenth to a half of these machines' time.** Two runs of one build differ by as much as two builds do, so this page claims no gain in a p99.
+Every promise held in each history that was judged: 17 of them, with 6.5 million commits. Two were not judged: a first run of `804cb734`, in which two of three drivers gave up while it was cold, and a short probe of round trips.
+
+## Six machines, with TLS and a token store
+
+They had 12 shards in three zones, and tokens in SeaweedFS. TLS covered clients and peers, and not the calls to the stubs. The load rose to 2,500 a second in 55 s, and stayed there for a minute, in which one machine died. The builds took turns on the same machines.
+
+| Build, in the order of the runs | Committed a second | Refused in that minute | p50; p99 | The longest wait |
+| --- | --- | --- | --- | --- |
+| 5f160fdd | 2,204 | 16,200 | 89; 583 | 5,575 |
+| c600da7c | 2,346 | 8,689 | 127; 905 | 1,970 |
+| `804cb734` | 2,292 | 12,344 | 103; 583 | 3,119 |
+| 5f160fdd | 2,404 | 6,410 | 105; 482 | 1,576 |
+| `804cb734` | 2,314 | 10,103 | 120; 989 | 10,273 |
+
+SIXFINAL
+
+**Power cuts.** At 900 a second, one machine lost its unsynced writes and its marks, then a zone, and then all six. No acknowledged commit was lost, no purchase aborted, and no operator was needed. After the last cut, waits were normal again in about 35 s. The longest was 71 s, which we did not explain.
+
+### What gained nothing
+
+The lanes ran for 1.3 cores and waited for a core for 0.9, beside 0.7 idle. So we expected the scheduler to matter. [`modes.py`](experiments/where-time-goes/modes.py) changed it every six seconds in one cluster, at 2,200 a second on c600da7c.
+
+| Threads | p50/p99 of each window |
+| --- | --- |
+| As they are | 75/255, 66/175, 66/151, 78/246 |
+| The collector, the compilers and RocksDB at nice 19 | 90/192, 72/167, 63/133, 79/176, 102/297 |
+| That, and slices of 0.1 ms for the lanes and the log | 88/231, 84/224, 68/134, 95/224, 97/212 |
+| Lanes pinned | 84/190, 72/201, 61/139, 78/179, 85/762 |
+| Lanes and the log at nice −5 | 79/212, 76/167, 64/137, 69/150 |
+
+| A node has | p50; p99 | Cores used by all nodes | Packets a second | Its lanes wait for a core, in cores | Our own round trip, ms |
+| --- | --- | --- | --- | --- | --- |
+| Three lanes, the default | 77; 319 | 10.8 | 54,000 | 0.92 | 8.9 |
+| Two lanes | 64; 151 | 10.1 | 53,000 | 0.47 | 8.1 |
+| Two lanes, and CUBIC in place of BBR. One machine was slow, and the table has two of three drivers | 67; 533 | 9.6 | 51,000 | 0.45 | 7.9 |
+| One lane, and six shards. It refused 1,500 starts | 74; 199 | 7.4 | 36,000 | 0.05 | 9.6 |
+
+The first row is the run with the changing modes, and is four times as long as the others.
+
+**Wrong guesses:** that the wait for a core was our own background threads, and that BBR's pacing held small packets behind diffs. With one lane that wait is gone, and the ack is no quicker.
+Under load a bare round trip took 1.8 ms between the quick machines and 5 ms to the slow one, the kernel's estimate for our connections was 3 to 8 ms, and ours 8 to 9. So a hop costs 4 to 5 ms, half in the network and half in a lane, whatever is tuned.
+
+## 300 cores
+
+37 machines of 8 cores had 148 shards and four lanes each, with no TLS and no token store. The build was f1649b7e. As in the earlier runs at this size, the purchase was the standard one, and the load asked each workflow's home.
+
+| Offered a second | Committed | Refused | p50; p99 | Note |
+| --- | --- | --- | --- | --- |
+| 20,000 | 19,245 | None | 65; 11,567 | **Our set-up was at fault.** 92% of the slowest were on the four nodes whose stubs shared the slowest load machine. Half the homes had a p99 under 200. |
+| 50,000 | 36,511 | 56,222 in 7 s | 340; 11,469 | The same stubs. |
+| 50,000, with those stubs moved | 37,938 | 3,000 to 5,000 a second | 147; 6,258 | The drivers began up to 20 s apart, so at most about 45,000 were offered at once. |
+| 30,000, and a zone is cut off for 26 s | 28,987 | 20,363 in 20 s | 115; 2,173 | The longest wait was 10.3 s. Before the cut the p99 was 300 to 470, and some purchases already waited 10 s. |
+
+At 38,000 a second a leader's machine spent 2.85 cores on computing and 1.9 on sending. Its host took 1.0, and 1.8 were idle. The slowest 1% spent 6.4 of their 7.7 s between the client and the home, and 82% had four homes, which led 4.4 to 6 shards each.
+The votes took 70 ms at the median and a position 47, over round trips of 18. Twelve load machines were too few for a clean run, where earlier runs had sixteen, so the limit of the nodes themselves is not known.
+
+## 300 machines
+
+They had 3 cores each, 64 shards and tokens in SeaweedFS, on 5f160fdd. That build's back-pressure had [a fault](back-pressure.md) that was mended afterwards. After a calm run, 50,000 purchases were parked with 925,000 branches.
+Beside them the peak ran while one leader was killed, one lost power, and then three of one zone did. Each was started again after 3 s. Then all the parked branches were answered.
+
+In each pair, the first number is the mean of the purchases around the median, and the second that of the slowest 1%.
+
+| 5,000 a second | Limit | Calm, on a125333b | Calm | Beside the parked branches, under faults |
+| --- | --- | --- | --- | --- |
+| Refused | | 1 | 2,153 in 25 s | 10,240 in 42 s |
+| **p50; p99** | 14.5 | 64; 2,976 | **71; 4,948** | **253; 23,806** |
+| The approver had not been asked yet | 0 | 0; 1 | 1; 8,368 | 2; 26,725 |
+| To the home, and the ack's way back | 5.2 | 17; 43 | 20; 123 | 71; 1,544 |
+| At the home, until the program has ended | 0.1 | 3; 980 | 5; 19 | 24; 18 |
+| The shards' votes | 6.0 | 25; 3,101 | 29; 53 | 118; 122 |
+| Positions, beyond the votes | 0 | 10; 14 | 9; 13 | 8; 4 |
+| The decision's write | 3.4 | 9; 12 | 9; 35 | 31; 25 |
+| The p99 by home machine: half, 90%, last | | 2,951, 3,595, 4,274 | 387, 2,438, 13,963 | 17,850, 29,200, 36,578 |
+| A leader's cores: computing; sending | | 0.50; 1.02 | 0.54; 1.09 | 0.47; 1.30 |
+| Disk; taken by the host; idle | | 0.13; 0.32; 1.03 | 0.12; 0.21; 1.04 | 0.08; 0.34; 0.81 |
+
+Half the homes had finished their parked purchases after 22.6 s, 90% after 23.6 and the last after 25.1, against 10.1, 12.9 and 16.7 before, and a limit of 0.7. The stubs sent their last answers at 21.6 s for half the homes, so all were held up alike, and we do not know by what.
+
+**The tail has moved from the votes to the starts.** A start waited 15 s at the p99 for its first call when calm, and 33 s under faults, so its approver was asked late. That counts the driver's repeats after a 429.
+In the calm run 90% of the slowest had three homes, each of which led two shards. Their lanes were half busy and less than 1 ms late, but waited for a core as long as they ran. Quicker positions gain nothing here, since those nodes ask through a proxy.
+
+The cluster also never came to rest. In its first six minutes nodes were set aside 288 times for time that their hosts took, leads were handed over 265 times, and 24,800 links took a detour and came back.
+
+## What stands in the way
+
+1. **A lane refuses starts beside idle cores when its writes are slow.** On six machines its limit stood at 64 to 128 starts in flight, with lanes under half busy, in all three builds. A start holds its place through several round trips, so slow hops bound the rate by themselves. That is our reading of the figures, and no run has tested it. Reproduce it on one machine with 4 ms of uneven delay for each hop.
+2. **Leads still double up** on many machines, since they move far more often than replicas can follow.
+3. **Ten hops of 4 to 5 ms.** On these machines 100 ms at the p99 needs fewer hops, not cheaper ones. Positions through a proxy take as long as the votes.
+
+The runs took about 390 core-hours. About 60 of those were lost to a failed `init` that we did not look at before we started the load.

@@ -2,6 +2,7 @@
 """usage: sample.py PID METRICS_URL. Prints, every two seconds, one JSON line of what a node's machine has done so far."""
 
 import json
+import os
 import re
 import sys
 import time
@@ -11,6 +12,9 @@ from pathlib import Path
 
 WANTED = re.compile(r"fermata_(node_(lag|sync|round_trip)_seconds|node_slow|log_syncs_total|log_sync_seconds_total"
                     r"|packets_sent_total|peer_sent_bytes_total|leader_changes_total|refusals_total|commands_total)\b")
+
+# For a cluster with TLS, set FERMATA_TOKEN and SSL_CERT_FILE.
+TOKEN = {"Authorization": "Bearer " + token} if (token := os.environ.get("FERMATA_TOKEN")) else {}
 
 
 def ticks_by_thread(pid: str) -> Counter[str]:
@@ -30,7 +34,7 @@ def ticks_by_thread(pid: str) -> Counter[str]:
 def metrics(url: str) -> Counter[str]:
     values: Counter[str] = Counter()
     try:
-        for line in urllib.request.urlopen(url, timeout=1).read().decode().splitlines():
+        for line in urllib.request.urlopen(urllib.request.Request(url, headers=TOKEN), timeout=1).read().decode().splitlines():
             if found := WANTED.match(line):
                 values[found[1]] += float(line.rsplit(" ", 1)[1])
             elif line.startswith("fermata_shard_running"):
