@@ -12,6 +12,7 @@ One machine cannot answer these. Its packets are nearly free, a dead process the
 | On 300 cores, what sets the p99 at 50,000 a second today, and what does the loss of a zone cost at 30,000? | 37 machines of 8 cores, and twelve of 8 for the load |
 | At the brief's size, with a million branches parked, does every promise hold under kills and power cuts, and how long do the peak's purchases wait? What did the quicker positions gain there? | 300 machines of 3 cores, and eight of 8 for the load |
 | The 300 machines refused starts beside idle lanes. Is that the machines, or did the changes to admission make it worse? And how do today's code and `804cb734` compare, warm, across a death? | Six machines of 4 cores and three of 8, with all three builds in turn |
+| Does the rule that a lane's limit stops growing while its writes queue cause those refusals? | The same, with and without the rule |
 
 ## Method
 
