@@ -283,3 +283,12 @@ The oldest contender left the line to rewind, which never ended where a home had
 | `init` failed on 37 nodes, which all probed the token store with one object | [Real machines](real-machines.md) | Each node has an object of its own (`SafeSetupTest`). It then worked on 300. |
 
 Later loads have given most of these seeds other courses.
+
+## Open seeds
+
+Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was false for a workflow whose old program already had the patch, which is fixed (`PatchesInASliceTest`). Of 260 more with many dialogues, one failed. These two are open.
+
+| Seed | What its trace shows |
+| --- | --- |
+| 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. The likely cause is that a timer keeps the past from before an adopted swap. |
+| 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. The cure is a limit in the `Purge` command, with a check that purging still keeps up. |

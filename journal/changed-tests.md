@@ -1573,6 +1573,7 @@ These are the changes since c600da7c. Each area lists its own changes. The secon
 ### Metrics and start groups
 
 - `MonitoringIT.aCommitIsTimedOnceInTheWholeCluster` makes its old check, and the same of two new metrics.
+- `MonitoringIT.everyMetricThatIsChartedOrAlertedOnExists` asks `/v1/activity` before it scrapes, since the new times of calls, shards and channels reach `/metrics` up to 100 ms late. It demands every metric that it did, and five more.
 - `SavedBytesTest` gains one assertion after each command: the count of accepted calls is neither negative nor above the accepted calls.
 - `VirtualLoop` (a fixture) gains `setBusy`. No other test changed for the groups of starts.
 
@@ -1596,6 +1597,7 @@ These are the changes since c600da7c. Each area lists its own changes. The secon
 - Planted `pin-pauses`, `restore-forgets-grants`: the same mistakes. `swap-for-a-newer-tuple` now also swaps for a tuple of unknown date, so it is a slightly larger mistake.
 - `RandomRetriesTest` (new): its narrowing after a waiver agrees with the manual. Besides the oracle, the generator changes only the first record after a waiver. A seed that pauses or does not end asserts nothing, and nothing counts how many commit, so a build that always paused would pass this class (other tests would fail).
 - Product code (`ReplyGuard`, `RetrySpans`, `RetryData`, `Conversation`, `Review`, `Peeks`, `Patches`, `DeployedPrograms`): no wrong answer found. Proto fields 8, 10, 13 and 15 of `RetryTerms`/`Doubt` changed their meaning or type, and an empty date of a peek now reads as old; 804cb734 has none of those. We did not read the ramp's routes, `migrate --to` or `PageCache` beyond `datesOf`.
+- Planted `counter-restarts-in-old-epoch` did not apply after its first refit (uneven context; PlantedBugsTest does not see that). It does now, and falls at seed 1. `counter-without-write-back` (unchanged) falls at seed 29 instead of 2 to 4.
 
 **Patches and ramps (f1649b7ed):** no wrong answer found in `Patches`, `DeployedPrograms`, `ViewBuilder.deploy`, `Migration.targetFor`, or the ramp's way through backups, namespaces and the removal of JARs. `LateRequestsTest` only gains an argument. We did not judge the debt rules of `Patches.afterTheTakeover` beyond their comments.
 - A ramp's deploy checks only that the new records read the old tuples. The manual says that each must read the other's, but nothing checks the way back, so the default program can be paused by tuples of a 5% ramp. That is a pause, not a wrong answer.

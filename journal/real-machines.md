@@ -21,7 +21,7 @@ The tools and the purchase are those of [the first table](where-the-time-goes.md
 Waits are in ms, from when the approval was due until the client had the ack.
 
 **Each figure is one run, and the hosts took a tenth to a half of these machines' time.** Two runs of one build differ by as much as two builds do, so this page claims no gain in a p99.
-Every promise held in each history that was judged: 17 of them, with 6.5 million commits. Two were not judged: a first run of `804cb734`, in which two of three drivers gave up while it was cold, and a short probe of round trips.
+Every promise held in each history that was judged: 24 of them, with 8 million commits. Two were not judged: a first run of `804cb734`, in which two of three drivers gave up while it was cold, and a short probe of round trips.
 
 ## Six machines, with TLS and a token store
 
@@ -35,7 +35,18 @@ They had 12 shards in three zones, and tokens in SeaweedFS. TLS covered clients 
 | 5f160fdd | 2,404 | 6,410 | 105; 482 | 1,576 |
 | `804cb734` | 2,314 | 10,103 | 120; 989 | 10,273 |
 
-SIXFINAL
+**So the new code is no better there than `804cb734`, within what these runs can show.** A position took 16 and 25 ms at the median in the new build's two runs, against 36 in c600da7c's, but the votes hide it.
+
+The new build seemed to refuse more before the death, so we suspected [its back-pressure](back-pressure.md). These runs had 35 s at 2,500 a second and no death, but for the last. The second and third were on other machines.
+
+| Build | Offered | Committed a second | Refused | p50; p99 |
+| --- | --- | --- | --- | --- |
+| 91084907, whose back-pressure needs a standing queue | 2,500 | 2,357 | 5,441 | 69; 258 |
+| The same | 2,500 | 2,482 | 867 in 26 s | 75; 267 |
+| **Without the rule that a limit stops growing while writes queue** | 2,500 | 2,460 | 1,448 | 58; 287 |
+| 91084907, for 65 s in which one machine dies | **5,000** | 3,147 | 120,237 | 145; 2,929, and 27,148 at most |
+
+The real machines did not tell the two apart. The rule went because it refused starts in virtual time with uneven links. **The peak is not carried on six of these machines, with or without a death.**
 
 **Power cuts.** At 900 a second, one machine lost its unsynced writes and its marks, then a zone, and then all six. No acknowledged commit was lost, no purchase aborted, and no operator was needed. After the last cut, waits were normal again in about 35 s. The longest was 71 s, which we did not explain.
 
@@ -79,7 +90,7 @@ The votes took 70 ms at the median and a position 47, over round trips of 18. Tw
 
 ## 300 machines
 
-They had 3 cores each, 64 shards and tokens in SeaweedFS, on 5f160fdd. That build's back-pressure had [a fault](back-pressure.md) that was mended afterwards. After a calm run, 50,000 purchases were parked with 925,000 branches.
+They had 3 cores each, 64 shards and tokens in SeaweedFS, on 5f160fdd. That build's back-pressure had [two faults](back-pressure.md) that were mended afterwards, and may have caused much of the starts' wait. The run was not repeated. After a calm run, 50,000 purchases were parked with 925,000 branches.
 Beside them the peak ran while one leader was killed, one lost power, and then three of one zone did. Each was started again after 3 s. Then all the parked branches were answered.
 
 In each pair, the first number is the mean of the purchases around the median, and the second that of the slowest 1%.
@@ -107,8 +118,8 @@ The cluster also never came to rest. In its first six minutes nodes were set asi
 
 ## What stands in the way
 
-1. **A lane refuses starts beside idle cores when its writes are slow.** On six machines its limit stood at 64 to 128 starts in flight, with lanes under half busy, in all three builds. A start holds its place through several round trips, so slow hops bound the rate by themselves. That is our reading of the figures, and no run has tested it. Reproduce it on one machine with 4 ms of uneven delay for each hop.
+1. **A lane refuses starts beside idle cores when its writes are slow.** On six machines its limit stood at 64 to 128 starts in flight, with lanes under half busy, in the one run where we read it, and all three builds refused starts at such a load. A start holds its place through several round trips, so slow hops bound the rate by themselves. That is our reading of the figures, and no run has tested it. Reproduce it on one machine with 4 ms of uneven delay for each hop.
 2. **Leads still double up** on many machines, since they move far more often than replicas can follow.
 3. **Ten hops of 4 to 5 ms.** On these machines 100 ms at the p99 needs fewer hops, not cheaper ones. Positions through a proxy take as long as the votes.
 
-The runs took about 390 core-hours. About 60 of those were lost to a failed `init` that we did not look at before we started the load.
+The runs took 395 core-hours. About 60 of those were lost to a failed `init` that we did not look at before we started the load.
