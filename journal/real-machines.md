@@ -123,3 +123,16 @@ The cluster also never came to rest. In its first six minutes nodes were set asi
 3. **Ten hops of 4 to 5 ms.** On these machines 100 ms at the p99 needs fewer hops, not cheaper ones. Positions through a proxy take as long as the votes.
 
 The runs took 395 core-hours. About 60 of those were lost to a failed `init` that we did not look at before we started the load.
+
+## The manual's figures before these
+
+They came from other machines, with heaps that were touched at the start, no TLS, and a load that asked each home. **They are better than this page's, and no run has shown whether the machines, the load or the code made the difference.**
+
+| Machines | Load | p50; p99 |
+| --- | --- | --- |
+| Six of 4 cores, with two lanes | 5,000 a second for five minutes, of which 1.7% were refused | 85; 214 |
+| 37 of 8 cores | 20,000; 40,000; 50,000 a second | 24; 59, then 64; 195, then 95; 1,771 |
+| The same | 30,000 a second, and the hottest item's leader is killed | A p99 of 368 for three seconds |
+| The same | 30,000 a second, and a zone is lost for 20 s | Up to 7,900, and 1,721 refusals |
+
+Six nodes on one machine, with round trips stretched to 4.5 ms and syncs to 2.3, had a median of 25 ms at 600 purchases a second with one supplier each.

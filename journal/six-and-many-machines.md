@@ -65,7 +65,7 @@ The two workflows that we saw of those were started in the two seconds before th
 
 ## 300 cores
 
-ddeeee6f on 75 machines, with 15 of 8 cores for the load, for 12 minutes. [The manual](../docs/scale.md#300-cores) has the figures.
+ddeeee6f on 75 machines, with 15 of 8 cores for the load, for 12 minutes. The manual of that time had the figures.
 
 - **The hot leader's lane gives out, and not its network.** At 26,000 a second that lane had 75% of a core, or 29 µs a purchase, on a machine that lost 13%. RocksDB had half a core beside it. The machine handled 43,000 segments a second, fewer than many others.
   The earlier build stopped at 2,000 to 3,600 on such machines.
