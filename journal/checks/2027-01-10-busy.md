@@ -2,7 +2,7 @@
 
 A model that had written none of the product listed the promises of these four paths, as the sections H, Y and Z and N22 of [the list](../promises.md).
 It then added the part `busy` to [the outside audit](../../verification/audit/README.md). **No run lost data or gave a wrong answer.**
-It had read the journal's pages on those paths, and the code of `UsedIds` and `IdExpiry`, before it wrote the load. All runs but the last had the product of c600da7cf.
+It had read the journal's pages on those paths, and the code of `UsedIds` and `IdExpiry`, before it wrote the load. The first four runs had the product of c600da7cf. The last two had nearly all of that day's changes, on two cores, but not its last fixes to `flow.patched`, to the queue of polls and to admission.
 
 ## Method
 
@@ -26,6 +26,8 @@ Two thirds are aimed at the leader of the hottest counter or of the service's cl
 | Crashes, with a wait for the first expiry | 101 | 6,214 | 2,872 | 1,490 | 1,671, 49 | Passed |
 | Crashes, with younger ids too | 105 | 8,581 | 4,590 | 1,882 | 2,382, 87 | Passed |
 | Pauses, the same, on 812d77a6e | 106 | 8,266 | 5,341 | 1,758 | 2,079, 26 | Passed |
+| Crashes, near the end of the day | 107 | 7,807 | 3,827 | 1,807 | 2,096, 29 | Passed |
+| Pauses, the same | 107 | 9,631 | 8,188 | 2,176 | 2,563, 58 | Passed |
 
 In the first two runs, 126 once calls were `lost`. Each had reached a worker: 125 were abandoned on purpose, and one was answered too late across a cut.
 
@@ -43,7 +45,7 @@ Each run doctors its record in 12 ways, and its judges caught them all. Four bug
 ## What else it showed
 
 - A shard looks for expired ids 30 s after its leader has begun. While leaders change more often than that, it forgets none. That costs only disk.
-- The survivors shared four shards evenly after 10 of 12 faults in the runs of the first scene, and 3 to 1 or 4 to 0 otherwise. In those two, the other survivor had itself just been away.
+- The survivors shared four shards evenly after 10 of 12 faults in the first three runs of the first scene, and 3 to 1 or 4 to 0 otherwise. In those two, the other survivor had itself just been away.
 
 ## Not checked
 
