@@ -56,7 +56,7 @@ If starts are held until a common tick, each stage of that work runs on a batch.
 | Every 100 ms | | | −11.2% | 12 / 80 |
 
 The standard errors of the CPU are 2.6 and 4 points. The saving shows only in part as CPU, since lanes with time to spare take more and smaller turns: syncs rose from 3.4 to 4.3 a purchase at 50 ms. The rest shows as a shorter wait.
-**The price is half a period on each start.** The study of costs had found nothing for this in a closed loop, where starts come in batches anyway. The product's version is `StartGroups`.
+**The price is half a period on each start.** The study of costs had found nothing for this in a closed loop, where starts come in batches anyway. [The product's version](start-groups.md) has the figures of real nodes.
 
 ## The collector
 
@@ -89,6 +89,33 @@ So the collector probably gains, by less than the first row says, and the total 
 
 **An idle cluster** of nine lanes used 170 ms of CPU a second, besides its compilers: 147 on the lanes, for 960 wake-ups, and 14 in ZGC's director. Over a third of the lanes' time is in the kernel, and over a third in their timers.
 The largest single item is `Leadership.turnToTheStore`, with 5%. We changed nothing there.
+
+## Against the last release
+
+`804cb734` and `012b849d9` took turns on 32 virtual cores, with `loads usual` of [the scripts](experiments/machine-code). The new build has the whole round's work, and not only this page's. It lacks a later change to the limit on starts.
+**The CPUs waited 5, 178 and 150 s for their host in the old build's runs, and 2, 66 and 20 s in the new one's. So only the first pair is fair.** Every promise held.
+
+| A second | Build | Ack p50 / p99 ms | First call p50 / p99 ms | CPU ms a purchase | Refused |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | Old | 21 / 64; 116 / 930; 43 / 149 | 25 / 96; 212 / 1,811; 60 / 286 | 2.55; 2.48; 2.55 | 0 |
+| | New | 10 / 43; 11 / 44; 12 / 28 | 42 / 85; 44 / 83; 42 / 73 | 2.01; 2.15; 2.12 | 0 |
+| 5,000 | Old | 50 / 122; 66 / 158; 85 / 241 | 63 / 481; 86 / 594; 155 / 1,081 | 2.14; 2.06; 2.14 | 0 |
+| | New | 25 / 77; 43 / 298; 21 / 98 | 57 / 316; 81 / 1,221; 60 / 501 | 2.02; 2.04; 1.98 | 0 |
+| 6,000 | Old | 60 / 118; 100 / 2,845; 142 / 3,985 | 90 / 444; 341 / 3,746; 745 / 4,870 | 1.79; 1.87; 2.15 | 0; 0; 4,622 |
+| | New | 37 / 99; 77 / 1,774; 45 / 97 | 71 / 809; 287 / 2,685; 76 / 519 | 1.72; 1.96; 1.79 | 0; 3,948; 0 |
+| 25 | Old | 3.6 / 6.3; 4.8 / 7.2; 3.8 / 5.0 | 3.3 / 5.2; 4.4 / 7.6; 3.5 / 6.1 | 17.7; 23.3; 18.3 | 0 |
+| | New | 3.8 / 5.9; 4.0 / 6.1; 3.4 / 5.5 | 3.2 / 4.5; 3.5 / 8.0; 3.1 / 5.4 | 17.8; 18.6; 16.3 | 0 |
+
+So a purchase costs 17% less at 4,000 a second, about 5% less at 5,000, and the same at a light load.
+
+**At one purchase a second, the new build used more: 0.40, 0.38 and 0.39 cores, for 0.25, 0.27 and 0.27.** That window came just after the one at 25 a second, which shows no difference. We did not find the cause.
+Two suspects are the estimate of garbage, which runs every 20 s, and the return of a larger heap to the system.
+
+**Not measured:** the hard purchase and 64 shards against `804cb734`. `loads hard` does both, in about three minutes a run, and has only been tried at a tiny rate.
+So it is still open why the hard purchase's ack [waited longer](data-path.md#with-the-approval-after-a-minute). Our guess is that closed loop, in which the quicker build takes more approvals while saturated. An open loop at one rate would tell.
+The runs that `turn` describes, of eight clusters on a quiet machine, were not made either.
+
+The manual's earlier table had 4,729, 3,783 and 3,384 a second as the most that three searches sustained within 50 ms, at 2.1, 2.4 and 2.8 ms of CPU. At 2,000 a second it had a p50 of 5.4 to 6.6 ms, a p99 of 11 to 16, and 3.3 to 3.7 ms of CPU.
 
 ## What stands in the way
 
