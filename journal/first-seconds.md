@@ -43,3 +43,9 @@ The others wait mostly at the door, for 1.3 to 1.9 s, while the approvals come. 
 The two clusters ran side by side on one machine, and their threads waited long for cores. One such run does not justify two more rules, so neither landed.
 
 **The 25 s are out of reach by scheduling.** A million answers take 400 to 480 CPU-seconds, which is 33 to 40 s of twelve cores. The profile is flat: 19% replays programs, 19% applies entries, and most of the rest is HTTP and receipts.
+
+## The final code has no clean figure
+
+Its one flood of a minute (inline, `--limit 4500`) met a starved host: the vCPUs waited for 747 s and ran for 2,403. It committed 2,526 a second, aborted none, and took 12 s to recover.
+No second of the flood had a p99 over 2.5 s, yet the whole had one of **22.8 s**. So over 1% of the acks seem to have come long after the flood's end. We do not know whether the nodes or the driver held them. Look there first.
+The posted flood and the flash sale that followed on that host did not end within 240 s, and left no output.
