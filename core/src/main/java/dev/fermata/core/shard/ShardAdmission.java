@@ -102,19 +102,17 @@ final class ShardAdmission implements Server {
       return;
     }
     var namespace = Namespace.of(poll.getService());
-    var clients = scheduler.tenant(namespace, Party.CLIENTS);
-    // The sleepers' answers are one flow, which waits for its share even if the lane has room.
-    pass(
+    afterAnswersOf(
         scheduler.sleepers(namespace),
-        Priority.ANSWER,
-        Flows.SLEEPERS,
-        () -> pass(clients, Priority.RESUME, Flows.POLLS, () -> leader.serve(request, reply)));
+        () ->
+            afterAnswersOf(
+                scheduler.tenant(namespace, Party.CLIENTS), () -> leader.serve(request, reply)));
   }
 
-  private void pass(Tenant tenant, Priority priority, int flow, Runnable then) {
+  private void afterAnswersOf(Tenant tenant, Runnable then) {
     tenant.submit(
-        priority,
-        flow,
+        Priority.RESUME,
+        Flows.POLLS,
         0,
         permit -> {
           permit.release();

@@ -3,7 +3,6 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.cluster.Admin;
@@ -80,8 +79,8 @@ class PullTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void noCallIsOfferedWhileAnswersWaitForItsLane(boolean ofSleepers, boolean inOneFlow) {
+  @ValueSource(booleans = {false, true})
+  void noCallIsOfferedWhileAnswersWaitForItsLane(boolean ofSleepers) {
     start("w", "keyed");
     fleet.scheduler.runFor(1_000);
     var held = new ArrayList<Permit>();
@@ -93,7 +92,7 @@ class PullTest {
                 ? scheduler.sleepers(Namespace.DEFAULT)
                 : scheduler.tenant(Namespace.DEFAULT, Party.CLIENTS);
         for (int flow = 0; flow < 20_000; flow++) {
-          tenant.submit(Priority.ANSWER, inOneFlow ? Flows.SLEEPERS : flow, 0, held::add);
+          tenant.submit(Priority.ANSWER, flow, 0, held::add);
         }
       }
     }
