@@ -136,8 +136,8 @@ public final class Door {
       usual.scarceShards = shards;
     }
 
-    public List<Integer> scarceShards() {
-      return scarceShards;
+    public boolean hasScarceShards() {
+      return !scarceShards.isEmpty();
     }
 
     public Window forThoseThatNeed(List<Integer> shards) {

@@ -5,15 +5,15 @@ import dev.fermata.core.port.Loop;
 /** Spaces out the starts at one gate. One that was let in late takes no time from the next. */
 public final class Pacer {
   private final Loop loop;
-  private final int burst;
+  private final long slackMillis;
   private double lastDueMillis = Double.NEGATIVE_INFINITY;
 
   /**
-   * @param burst how many may pass at once after a pause, however slow the pace is
+   * @param slackMillis how late a start may be for that
    */
-  public Pacer(Loop loop, int burst) {
+  public Pacer(Loop loop, long slackMillis) {
+    this.slackMillis = slackMillis;
     this.loop = loop;
-    this.burst = burst;
   }
 
   /**
@@ -26,8 +26,7 @@ public final class Pacer {
 
   public void passed(double gapMillis) {
     double now = (double) loop.millis();
-    double late = 2.0 * loop.timings().admission().limitStepMillis;
-    double earliest = now - (burst > 1 ? Math.max(late, (burst - 1) * gapMillis) : late);
+    double earliest = now - slackMillis;
     lastDueMillis = Math.clamp(lastDueMillis + gapMillis, earliest, now);
   }
 }
