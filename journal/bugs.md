@@ -292,3 +292,11 @@ Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was
 | --- | --- |
 | 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. A retry had restarted that timer, and the swap then changed the branch's past, so the cut no longer found it. [A fix with its test](experiments/rewinds/restart-after-a-swap.patch) passes this seed and 264 tests of rewinds. It has not had the linter, the other tests or more seeds. |
 | 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. The cure is a limit in the `Purge` command, with a check that purging still keeps up. |
+
+### Seeds 1706 and 1926, and three changes that were taken back
+
+Both pass on 5f160fdd and on today's code, and **fail on 6a048898** with `FINISHES`: a drain has not ended when the time is up. No answer is wrong. Each has one shard.
+In 1926 the copies make progress, but 2.3 MB take 70 s, and the drains need three of those in turn. So the likely cause is the pace of copies in the simulation, with a state that the new loads have made larger. We did not confirm that, and did not look as closely at 1706.
+
+There was no time to mend it, and we did not want to loosen the test. So the three changes of timing since the last full pass were taken back together: cba9069e and 0a389541, which mend two faults of [back-pressure](back-pressure.md), and 06437a5f, which lets a claim's poll wait behind answers.
+**That hides these seeds' failure and does not cure it, and it brings those faults back.** [One patch](experiments/admission/gentler-back-pressure.patch) restores all three, and then shows the failure.

@@ -1508,7 +1508,7 @@ The benchmark's driver now obeys `Retry-After`, and `flash-sale` names its flows
 
 ## The peak, real machines and the new features
 
-These are the changes since c600da7c. Each area lists its own changes. The second readings at the end are by models that had not written the code; they read the diffs, and ran nothing.
+These are the changes since c600da7c. Three late changes [were taken back](bugs.md#open-seeds), and with them what they did to `BusyShardTest` and `PullTest`. Each area lists its own changes. The second readings at the end are by models that had not written the code; they read the diffs, and ran nothing.
 
 ### Stale replies and patches
 

@@ -46,7 +46,7 @@ The new build seemed to refuse more before the death, so we suspected [its back-
 | **Without the rule that a limit stops growing while writes queue** | 2,500 | 2,460 | 1,448 | 58; 287 |
 | 91084907, for 65 s in which one machine dies | **5,000** | 3,147 | 120,237 | 145; 2,929, and 27,148 at most |
 
-The real machines did not tell the two apart. The rule went because it refused starts in virtual time with uneven links. **The peak is not carried on six of these machines, with or without a death.**
+The real machines did not tell the two apart. The rule was removed because it refused starts in virtual time with uneven links, but [that change was taken back](bugs.md#open-seeds) for now. **The peak is not carried on six of these machines, with or without a death.**
 
 **Power cuts.** At 900 a second, one machine lost its unsynced writes and its marks, then a zone, and then all six. No acknowledged commit was lost, no purchase aborted, and no operator was needed. After the last cut, waits were normal again in about 35 s. The longest was 71 s, which we did not explain.
 
@@ -90,7 +90,7 @@ The votes took 70 ms at the median and a position 47, over round trips of 18. Tw
 
 ## 300 machines
 
-They had 3 cores each, 64 shards and tokens in SeaweedFS, on 5f160fdd. That build's back-pressure had [two faults](back-pressure.md) that were mended afterwards, and may have caused much of the starts' wait. The run was not repeated. After a calm run, 50,000 purchases were parked with 925,000 branches.
+They had 3 cores each, 64 shards and tokens in SeaweedFS, on 5f160fdd. That build's back-pressure had [two faults](back-pressure.md) that a later change mends, and which may have caused much of the starts' wait. The run was not repeated. After a calm run, 50,000 purchases were parked with 925,000 branches.
 Beside them the peak ran while one leader was killed, one lost power, and then three of one zone did. Each was started again after 3 s. Then all the parked branches were answered.
 
 In each pair, the first number is the mean of the purchases around the median, and the second that of the slowest 1%.
