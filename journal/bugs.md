@@ -296,7 +296,7 @@ Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was
 ### Seeds 1706 and 1926, and three changes that were taken back
 
 Both pass on 5f160fdd and on today's code, and **fail on 6a048898** with `FINISHES`: a drain has not ended when the time is up. No answer is wrong. Each has one shard.
-In 1926 the copies make progress, but 2.3 MB take 70 s, and the drains need three of those in turn. So the likely cause is the pace of copies in the simulation, with a state that the new loads have made larger. We did not confirm that, and did not look as closely at 1706.
+In 1926 the copies make progress, but 2.3 MB take 70 s, and the drains need three of those in turn. In 1706, 1.2 MB take 55 s. Both are about 65 KB a second, shared among the copies. So the likely cause is the slow pace that the simulation gives copies, with a state that the new loads have made larger, against a fixed time to finish.
 
 There was no time to mend it, and we did not want to loosen the test. So the three changes of timing since the last full pass were taken back together: cba9069e and 0a389541, which mend two faults of [back-pressure](back-pressure.md), and 06437a5f, which lets a claim's poll wait behind answers.
 **That hides these seeds' failure and does not cure it, and it brings those faults back.** [One patch](experiments/admission/gentler-back-pressure.patch) restores all three, and then shows the failure.
