@@ -96,3 +96,6 @@ That commit also had two new rules of admission, which refused starts on real ma
 
 [A patch](experiments/failover/no-practice-beside-warm-peers.patch) ends the practice once the view shows that most nodes are warm, since a slow start then protects the clients. In one run on a busy machine, which still had one of those two rules,
 **it did not help:** the p99 was 244 ms, and 1,121 starts were refused. The waits of up to 3 s began six to eight seconds after a node's stop and lasted for five, in two of the three turns. It was not applied.
+
+The final code, 8b6dfc3db, then ran twice beside a copy without the practice and the late profiles. The cores waited 1,032 and 753 s for their host, and all four restarts outlasted their time limit, so **there is no figure for the final code.**
+That comparison is the next thing to run. If the practice is the cause, start it only once a current view shows cold peers, since the patch still practises until the view is current.
