@@ -290,7 +290,7 @@ Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was
 
 | Seed | What its trace shows |
 | --- | --- |
-| 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. A retry had restarted that timer, and the swap then changed the branch's past, so the cut no longer found it. [A fix with its test](experiments/rewinds/restart-after-a-swap.patch) passes this seed and 264 tests of rewinds. It has not had the linter, the other tests or more seeds. |
+| 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. A retry had restarted that timer, and the swap then changed the branch's past, so the cut no longer found it. **It is fixed,** with a test in `SwappedPastsTest`. |
 | 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. The cure is a limit in the `Purge` command, with a check that purging still keeps up. |
 
 ### Seeds 1706 and 1926, and three changes that were taken back

@@ -159,12 +159,16 @@ public final class KnownCalls {
 
   /** Where this timer, or a restart of it, first fired among the answers. Else the largest int. */
   int firstFiringOf(ByteString timer) {
-    return Stream.concat(Stream.of(timer), restarts.getOrDefault(timer, List.of()).stream())
+    return Stream.concat(Stream.of(timer), restartsOf(timer).stream())
         .map(entries::get)
         .filter(it -> it != null && it.hasFiredFor(timer))
         .mapToInt(it -> it.place)
         .min()
         .orElse(Integer.MAX_VALUE);
+  }
+
+  List<ByteString> restartsOf(ByteString timer) {
+    return restarts.getOrDefault(timer, List.of());
   }
 
   /** Returns the key whose answer came later. */

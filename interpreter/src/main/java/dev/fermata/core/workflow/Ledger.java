@@ -143,10 +143,28 @@ public final class Ledger {
       if (timer.stillWaits() && next.isKept()) {
         settle(timer.branch(), timer.intent());
       } else if (timer.stillWaits()) {
-        return restart(timer.branch(), timer.intent());
+        return restartForItsPast(timer.branch(), timer.intent());
       }
     }
     return null;
+  }
+
+  /**
+   * An earlier run with this past may have restarted the timer already. Its key follows from that
+   * past, unless an adopted replay has changed the past since.
+   */
+  private Move restartForItsPast(Branch branch, Intent timer) {
+    var move = restart(branch, timer);
+    if (calls.isRecorded(move.key())) {
+      return move;
+    }
+    for (var key : calls.restartsOf(timer.getCall()).reversed()) {
+      var known = calls.factsOf(key);
+      if (known != null && known.getIdentity() == identityOfTimer(branch) && !calls.isUsed(key)) {
+        return new Move(branch, key);
+      }
+    }
+    return move;
   }
 
   Move restart(Branch branch, Intent timer) {
