@@ -31,8 +31,6 @@ The first key takes 8 µs, and the whole first step of a purchase 45 to 50. It i
 
 **A shard says how long commits wait for it**, in each vote and each check, if that is over 50 ms (`BusyShards`). Its homes then let in the starts whose first key is there at 0.5 to 1.25 for each commit that it serves (`Feed`).
 
-**The limit stops growing while the lane's writes queue** (`WriteTimes`). It then goes back to its resting value of 128, and no lower, so that a slow network or disk cannot throttle an idle lane.
-
 ## Options
 
 All in virtual time, one seed each. A cell has the accepted purchases of the rush, and then the p99 from approval to ack of the rush and of the others, in ms.
@@ -62,7 +60,7 @@ Three nodes on six shared cores, with two lanes each. The sale offers 4,500 a se
 | --- | --- | --- | --- |
 | Before, with named flows | 52% | 23.5% | 4,719 ms |
 | With `Feed` | 52% | 0 | 575 ms |
-| Also with `WriteTimes` and [the ramp](first-seconds.md), and no flow named | 31% | 0.1% | 370 ms |
+| Also with [a bound on the limit](#a-bound-on-the-limit-which-lost) and [the ramp](first-seconds.md), and no flow named | 31% | 0.1% | 370 ms |
 
 ## A collapse of our own
 
@@ -73,8 +71,26 @@ We found three causes by reading, and removed them together, so we do not know w
 - Meanwhile each door ran the whole first step of every arrival. At 40,000 arrivals a second that is two lanes, which kept some shard busy. Virtual time charges nothing for a program's steps.
 - A shard with a popular buyer paced all starts of the type, at half a start for each commit. The commit before "keep back-pressure to what is known to feed a standing queue" has that code, and its test.
 
+## A bound on the limit, which lost
+
+Against the ballooning, the limit went back to its resting value of 128 while the lane's writes took over 1.5 times their lowest time plus 16 ms, as in TCP Vegas. On loopback that cost nothing.
+Six real machines, with round trips of 8 ms, then refused 6% of a calm 2,500 starts a second while their lanes were half idle. Pauses and jitter look like a queue to that rule.
+
+We repeated it in virtual time, on the fleet of `BusyShardTest`. Links took 2 to 5 ms, and up to 29 from one node, and each lane paused about once a second. Each cell is one seed.
+
+| Starts refused | Of 30,000 at 2,500 a second, with pauses up to 150 ms | Of 18,000 at 1,500, with tasks twice as slow and pauses up to 250 ms |
+| --- | --- | --- |
+| The first design | 735 | 3,151 |
+| After the collapse was cured | 188 | 1,926 |
+| The bound at 256 | 0 | 1,366 |
+| **No bound** | 62 | 1,366 |
+| No bound, and no shard is ever busy | 122 | 1,409 |
+
+The last three rows differ by no more than chance, and no bound is the least code. The commit "Let the limit grow again while writes are slow" removed it.
+
 ## What is left
 
+- The limit can still balloon when lanes share their cores with the compiler and the collector.
 - A rush that only a later step brings to a shard, as by one buyer, is not slowed.
 - Transactions are not paced. They name their keys, so the door could give them the same windows.
 - At a home, the starts that need a busy shard wait in order of arrival. Where each door sends only a few a second, as on hundreds of nodes, a buyer of another item on that shard waits with the rush, and may be refused with it.

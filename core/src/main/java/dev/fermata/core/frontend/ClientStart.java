@@ -5,6 +5,7 @@ import dev.fermata.core.admission.Door;
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -51,6 +52,8 @@ public final class ClientStart implements Door.Visitor {
   /** Null unless its first step has been tried. */
   private @Nullable Needs needs;
 
+  private final @Nullable List<String> keys;
+
   ClientStart(
       ClientService service,
       Arrival arrival,
@@ -69,7 +72,8 @@ public final class ClientStart implements Door.Visitor {
     // Clients can name any type, so those that are not deployed share a window.
     boolean isKnown = type.equals(Program.TRANSACTION) || router.view().containsTypes(type);
     var usual = way.of(isKnown ? type : "");
-    var keys = usual.hasScarceShards() ? tryFirstStep(arrival, MAX_KEYS_TRIED) : null;
+    var scarce = usual.scarceShards();
+    this.keys = scarce.isEmpty() ? null : tryFirstStep(arrival, keysWorthTrying(scarce));
     if (keys == null) {
       this.window = usual;
     } else {
@@ -89,8 +93,21 @@ public final class ClientStart implements Door.Visitor {
 
   /** One that names none, and joins a queue that stands, is in the flow of its first key. */
   private String flowOf(Arrival arrival) {
-    var keys = arrival.flow().isEmpty() && window.isBackedUp() ? tryFirstStep(arrival, 1) : null;
-    return keys == null || keys.isEmpty() ? arrival.flow() : keys.getFirst();
+    if (!arrival.flow().isEmpty() || !window.isBackedUp()) {
+      return arrival.flow();
+    }
+    var shown = keys != null ? keys : tryFirstStep(arrival, 1);
+    return shown == null || shown.isEmpty() ? "" : shown.getFirst();
+  }
+
+  /** A whole step costs five times as much as its first key, which is too much in a flood. */
+  private int keysWorthTrying(List<Integer> scarceShards) {
+    for (int shard : scarceShards) {
+      if (router.isLeaderless(Groups.ofShard(shard))) {
+        return MAX_KEYS_TRIED;
+      }
+    }
+    return 1;
   }
 
   /** Returns the keys that it would use, or null if that cannot be found out at once. */

@@ -102,17 +102,19 @@ final class ShardAdmission implements Server {
       return;
     }
     var namespace = Namespace.of(poll.getService());
-    afterAnswersOf(
+    var clients = scheduler.tenant(namespace, Party.CLIENTS);
+    // The sleepers' answers are one flow, which waits for its share even if the lane has room.
+    pass(
         scheduler.sleepers(namespace),
-        () ->
-            afterAnswersOf(
-                scheduler.tenant(namespace, Party.CLIENTS), () -> leader.serve(request, reply)));
+        Priority.ANSWER,
+        Flows.SLEEPERS,
+        () -> pass(clients, Priority.RESUME, Flows.POLLS, () -> leader.serve(request, reply)));
   }
 
-  private void afterAnswersOf(Tenant tenant, Runnable then) {
+  private void pass(Tenant tenant, Priority priority, int flow, Runnable then) {
     tenant.submit(
-        Priority.RESUME,
-        Flows.POLLS,
+        priority,
+        flow,
         0,
         permit -> {
           permit.release();

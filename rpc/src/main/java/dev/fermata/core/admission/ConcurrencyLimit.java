@@ -5,8 +5,7 @@ import dev.fermata.core.port.timing.AdmissionTimings;
 /**
  * An adaptive limit on a lane's work in progress. At each step it shrinks by a tenth if the event
  * loop's lag is over its target. It grows by a tenth if it has delayed work while the lag was under
- * half the target. While the lane's {@link WriteTimes writes queue}, more work in progress would
- * only wait longer, so it then goes back to its resting value.
+ * half the target.
  *
  * <p>A limit on the rate of starts oscillates, since half of a purchase's cost comes a second after
  * its start. A limit on work in progress does not: when the commits come, they use the capacity and
@@ -24,7 +23,6 @@ final class ConcurrencyLimit {
 
   private final Budgets budgets;
   private final AdmissionTimings timings;
-  private final WriteTimes writeTimes;
   private double limit;
   private long steppedAt;
   private boolean heldWorkBack;
@@ -34,7 +32,6 @@ final class ConcurrencyLimit {
     this.budgets = budgets;
     this.limit = budgets.idleLimit();
     this.steppedAt = now;
-    this.writeTimes = new WriteTimes(timings, now);
   }
 
   double value() {
@@ -44,11 +41,6 @@ final class ConcurrencyLimit {
   /** What the flows' shares are parts of. A hot channel needs its batches on a shared lane too. */
   double forFlows() {
     return Math.max(limit, budgets.minLimit());
-  }
-
-  /** A start or an answer has taken this long to become durable. */
-  void wrote(long millis) {
-    writeTimes.add(millis);
   }
 
   void heldWorkBack() {
@@ -67,11 +59,8 @@ final class ConcurrencyLimit {
     }
     long target = shared ? Math.ceilDiv(timings.sharedLagMicros, 1_000) : timings.targetLagMillis;
     int floor = Math.ceilDiv(budgets.minLimit(), shared ? SHARED_FLOORS_IN_A_FLOOR : 1);
-    boolean writesQueue = writeTimes.areQueueing(now);
     if (lagMillis > target) {
       limit /= CHANGE;
-    } else if (writesQueue) {
-      limit = Math.max(limit / CHANGE, Math.min(limit, budgets.idleLimit()));
     } else if (heldWorkBack) {
       limit = lagMillis < Math.max(1, target / 2) ? limit * CHANGE : limit;
     } else {

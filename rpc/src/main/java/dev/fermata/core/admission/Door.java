@@ -136,8 +136,8 @@ public final class Door {
       usual.scarceShards = shards;
     }
 
-    public boolean hasScarceShards() {
-      return !scarceShards.isEmpty();
+    public List<Integer> scarceShards() {
+      return scarceShards;
     }
 
     public Window forThoseThatNeed(List<Integer> shards) {

@@ -81,6 +81,7 @@ public final class LaneScheduler {
   private long lastLapseAt;
   private double commitWaitMillis;
   private long commitWaitAt;
+  private long lastCommitWait;
   int waiting;
   private boolean serving;
   private boolean timerIsSet;
@@ -372,11 +373,7 @@ public final class LaneScheduler {
 
   private void followLimit(long now) {
     if (limit.step(now, loop.lagMillis(), shares.areSeveralInUse())) {
-      long queued = delayMillis(Priority.COMMIT);
-      long sample = queued + Math.min(queued, TURNS_OF_A_PREPARE * loop.lagMillis());
-      double weight = Math.min(1, (double) (now - commitWaitAt) / timings.permitMillis);
-      commitWaitMillis += weight * (sample - commitWaitMillis);
-      commitWaitAt = now;
+      followCommitWait(now);
       shares.noteBusy(
           (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());
       tenants.forEach(tenant -> tenant.queues.forEach(FairQueue::reconsider));
@@ -385,6 +382,16 @@ public final class LaneScheduler {
       lastLapseAt = now;
       inProgress.first.release();
     }
+  }
+
+  /** One long wait shows only a pause, and two in a row a queue that stands. */
+  private void followCommitWait(long now) {
+    long queued = delayMillis(Priority.COMMIT);
+    long wait = queued + Math.min(queued, TURNS_OF_A_PREPARE * loop.lagMillis());
+    double weight = Math.min(1, (double) (now - commitWaitAt) / timings.permitMillis);
+    commitWaitMillis += weight * ((double) Math.min(wait, lastCommitWait) - commitWaitMillis);
+    commitWaitAt = now;
+    lastCommitWait = wait;
   }
 
   /** Starts or refuses one task. Returns false if none can be. */

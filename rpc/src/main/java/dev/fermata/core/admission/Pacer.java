@@ -5,15 +5,15 @@ import dev.fermata.core.port.Loop;
 /** Spaces out the starts at one gate. One that was let in late takes no time from the next. */
 public final class Pacer {
   private final Loop loop;
-  private final long slackMillis;
+  private final int burst;
   private double lastDueMillis = Double.NEGATIVE_INFINITY;
 
   /**
-   * @param slackMillis how late a start may be for that
+   * @param burst how many may pass at once after a pause, however slow the pace is
    */
-  public Pacer(Loop loop, long slackMillis) {
-    this.slackMillis = slackMillis;
+  public Pacer(Loop loop, int burst) {
     this.loop = loop;
+    this.burst = burst;
   }
 
   /**
@@ -26,7 +26,8 @@ public final class Pacer {
 
   public void passed(double gapMillis) {
     double now = (double) loop.millis();
-    double earliest = now - slackMillis;
+    double late = 2.0 * loop.timings().admission().limitStepMillis;
+    double earliest = now - (burst > 1 ? Math.max(late, (burst - 1) * gapMillis) : late);
     lastDueMillis = Math.clamp(lastDueMillis + gapMillis, earliest, now);
   }
 }

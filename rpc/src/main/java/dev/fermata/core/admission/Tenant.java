@@ -144,9 +144,6 @@ public final class Tenant {
   void release(Task task) {
     if (lane.inProgress.remove(task)) {
       tasksInProgress--;
-      if (task.flow.queue.priority == Priority.ANSWER || task.flow.key == Flows.CLIENTS) {
-        limit.wrote(loop.millis() - task.sinceMillis);
-      }
       task.flow.finished(1);
       lane.serveSoon();
     }

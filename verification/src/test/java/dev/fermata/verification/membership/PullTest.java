@@ -3,6 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.cluster.Admin;
@@ -79,8 +80,8 @@ class PullTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noCallIsOfferedWhileAnswersWaitForItsLane(boolean ofSleepers) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void noCallIsOfferedWhileAnswersWaitForItsLane(boolean ofSleepers, boolean inOneFlow) {
     start("w", "keyed");
     fleet.scheduler.runFor(1_000);
     var held = new ArrayList<Permit>();
@@ -92,7 +93,7 @@ class PullTest {
                 ? scheduler.sleepers(Namespace.DEFAULT)
                 : scheduler.tenant(Namespace.DEFAULT, Party.CLIENTS);
         for (int flow = 0; flow < 20_000; flow++) {
-          tenant.submit(Priority.ANSWER, flow, 0, held::add);
+          tenant.submit(Priority.ANSWER, inOneFlow ? Flows.SLEEPERS : flow, 0, held::add);
         }
       }
     }

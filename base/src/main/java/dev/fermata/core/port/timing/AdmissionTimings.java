@@ -20,9 +20,6 @@ public final class AdmissionTimings extends TimingGroup {
    */
   public final long targetLagMillis = vary(8);
 
-  /** For how long, at least, a lane remembers how quick its replicated writes can be. */
-  public final long lowestWriteMillis = 400 * limitStepMillis;
-
   /** The target lag while several namespaces use the lane. Each waits for the others' turns too. */
   public final long sharedLagMicros = timeSliceMicros;
 

@@ -8,9 +8,8 @@ import dev.fermata.core.rpc.BusyShards;
 import java.util.Optional;
 
 /**
- * What one type at one home sends to a shard that has been busy lately. It is the gate of the
- * starts whose first step needs that shard. If most of the commits come there from later steps, it
- * paces all starts of the type.
+ * The gate of one type's starts, at one home, whose first key is on a shard that has been busy
+ * lately.
  *
  * <p>Much of what a start costs the shard comes long after it. If starts only stopped while the
  * shard is busy, each pause would end in a rush, and the rush in a longer queue. So they follow the
@@ -24,8 +23,8 @@ final class Feed implements Gate {
 
   private static final double MOST_FOR_A_COMMIT = 1.25;
 
-  /** The part of its commits that were unforeseen is a moving average over about so many. */
-  private static final int COMMITS_REMEMBERED = 16;
+  /** So many may pass at once, or the chance bunching of a slow trickle would wait for seconds. */
+  private static final int BURST = 4;
 
   private final int shard;
   private final Loop loop;
@@ -34,7 +33,6 @@ final class Feed implements Gate {
   private final RecentCount starts;
   private final RecentCount commits;
   private final Pacer pacer;
-  private double unforeseen;
 
   /**
    * @param starts the type's starts so far, of which it is not known which needed the shard
@@ -53,17 +51,17 @@ final class Feed implements Gate {
     this.gateOfAll = gateOfAll;
     this.starts = new RecentCount(starts);
     this.commits = commits;
-    this.pacer = new Pacer(loop, loop.timings().admission().startQueueMillis);
+    this.pacer = new Pacer(loop, BURST);
   }
 
   @Override
   public boolean isOpen() {
-    return gateOfAll.isClosed() || (gateOfAll.isOpen() && pacer.isDue(gapMillis(starts, commits)));
+    return gateOfAll.isClosed() || (gateOfAll.isOpen() && pacer.isDue(gapMillis()));
   }
 
   @Override
   public void passed() {
-    pacer.passed(gapMillis(starts, commits));
+    pacer.passed(gapMillis());
     starts.add(loop.millis());
     gateOfAll.passed();
   }
@@ -73,21 +71,12 @@ final class Feed implements Gate {
     return gateOfAll.reason().or(() -> Optional.of(explain()));
   }
 
-  String explain() {
+  private String explain() {
     return "Shard %d has more work than it can take, and workflows like this one need it. Send the same request again shortly."
         .formatted(shard);
   }
 
-  void attempted(boolean wasForeseen) {
-    unforeseen += ((wasForeseen ? 0 : 1) - unforeseen) / COMMITS_REMEMBERED;
-  }
-
-  /** The least time between any two starts of the type, given all of those and all commits. */
-  double gapOfAllMillis(RecentCount allStarts, RecentCount allCommits) {
-    return unforeseen > 0.5 ? gapMillis(allStarts, allCommits) : 0;
-  }
-
-  private double gapMillis(RecentCount started, RecentCount committed) {
+  private double gapMillis() {
     var timings = loop.timings().admission();
     long calmMillis = busyShards.calmMillis(shard);
     if (calmMillis > timings.busyShardMillis) {
@@ -95,12 +84,13 @@ final class Feed implements Gate {
     }
     long now = loop.millis();
     double room = busyShards.roomAt(shard);
-    double calm = room < 1 ? 0 : (double) calmMillis / timings.startRateMillis;
+    double calm = (double) calmMillis / timings.startRateMillis;
     // The one more evens out the homes' shares, and lets a pace rise from nothing.
     double ownRate =
-        started.rateSince(now - timings.startRateMillis, now) + 1.0 / timings.startRateMillis;
-    double served = committed.rateSince(now - timings.commitRateMillis, now);
-    double forACommit = room < 1 ? Math.max(room, LEAST_FOR_A_COMMIT) : MOST_FOR_A_COMMIT;
-    return 1 / Math.max(ownRate * room * (1 + calm * calm), served * forACommit);
+        starts.rateSince(now - timings.startRateMillis, now) + 1.0 / timings.startRateMillis;
+    double served = commits.rateSince(now - timings.commitRateMillis, now);
+    return room < 1
+        ? 1 / Math.max(ownRate * room, served * Math.max(room, LEAST_FOR_A_COMMIT))
+        : 1 / (MOST_FOR_A_COMMIT * Math.max(ownRate * (1 + calm * calm), served));
   }
 }

@@ -48,7 +48,6 @@ final class StartGate implements Gate {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
 
   private final BusyShards busyShards;
-  private final RecentCount commits;
   private final Pacer pacer;
 
   private long usedAt;
@@ -59,11 +58,9 @@ final class StartGate implements Gate {
       Loop loop,
       LongSupplier cutDelayMillis,
       Function<String, HeldCalls> heldCalls,
-      BusyShards busyShards,
-      RecentCount commits) {
+      BusyShards busyShards) {
     this.busyShards = busyShards;
-    this.commits = commits;
-    this.pacer = new Pacer(loop, 2 * loop.timings().admission().limitStepMillis);
+    this.pacer = new Pacer(loop, 1);
     this.loop = loop;
     this.cutDelayMillis = cutDelayMillis;
     this.heldCalls = heldCalls;
@@ -86,7 +83,7 @@ final class StartGate implements Gate {
 
   @Override
   public Optional<String> reason() {
-    return whyShut().or(() -> explainHeldCalls(0)).or(this::explainSenders).or(this::explainFeeds);
+    return whyShut().or(() -> explainHeldCalls(0)).or(this::explainSenders);
   }
 
   private Optional<String> explainSenders() {
@@ -96,11 +93,6 @@ final class StartGate implements Gate {
         .sorted()
         .findFirst()
         .map(it -> explain("the answers that '%s' posts are falling behind", it));
-  }
-
-  private Optional<String> explainFeeds() {
-    var pacing = feeds.values().stream().filter(it -> it.gapOfAllMillis(history, commits) > 0);
-    return pacing.findFirst().map(Feed::explain);
   }
 
   /**
@@ -176,9 +168,6 @@ final class StartGate implements Gate {
     }
     for (var service : heldFor.entrySet()) {
       gap = Math.max(gap, gapMillis(service));
-    }
-    for (var feed : feeds.values()) {
-      gap = Math.max(gap, feed.gapOfAllMillis(history, commits));
     }
     return gap;
   }

@@ -14,11 +14,8 @@ import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Attempt;
-import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.HomeRequest;
-import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Start;
-import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.HashMap;
@@ -49,7 +46,6 @@ public final class StartGates implements LeaderTask {
   private final LongSupplier cutDelayMillis;
   private final Function<String, HeldCalls> heldCalls;
   private final Map<String, StartGate> gates = new HashMap<>();
-  private final RecentCount commits;
   private final Map<Integer, RecentCount> commitsAtBusyShards = new HashMap<>();
 
   public StartGates(
@@ -63,7 +59,6 @@ public final class StartGates implements LeaderTask {
     this.loop = loop;
     this.cutDelayMillis = cutDelayMillis;
     this.heldCalls = heldCalls;
-    this.commits = new RecentCount(loop.millis());
   }
 
   /** The gate at which this start waits. */
@@ -84,7 +79,7 @@ public final class StartGates implements LeaderTask {
   private StartGate of(String type) {
     var gate = gates.get(type);
     if (gate == null) {
-      gate = new StartGate(loop, cutDelayMillis, heldCalls, router.busyShards(), commits);
+      gate = new StartGate(loop, cutDelayMillis, heldCalls, router.busyShards());
       gates.put(type, gate);
     }
     return gate;
@@ -98,7 +93,6 @@ public final class StartGates implements LeaderTask {
     if (!attempt.hasPosition()) {
       return;
     }
-    commits.add(loop.millis());
     var busy = router.busyShards().shards();
     for (int i = 0; !busy.isEmpty() && i < attempt.getPartsCount(); i++) {
       int shard = attempt.getParts(i).getShard();
@@ -116,20 +110,11 @@ public final class StartGates implements LeaderTask {
     }
   }
 
-  /** Notes the busy shards that an append needs, and its calls that wait for their services. */
+  /** Notes the calls of an append that must wait for their services. */
   public void appended(Append append) {
-    var busy = router.busyShards().shards();
-    boolean isOfNote = append.getHeldCallsCount() > 0 || !busy.isEmpty();
-    var type = isOfNote ? scheduler.typeOf(append.getWorkflow()) : null;
+    var type = append.getHeldCallsCount() == 0 ? null : scheduler.typeOf(append.getWorkflow());
     if (type == null) {
       return;
-    }
-    for (var part : append.getPartsList()) {
-      if (busy.contains(part.getShard())) {
-        of(type)
-            .feedOf(part.getShard(), commitsAt(part.getShard()))
-            .attempted(isForeseen(part, append));
-      }
     }
     var held = Set.copyOf(append.getHeldCallsList());
     var byService = new LinkedHashMap<String, StartGate.Held>();
@@ -143,24 +128,6 @@ public final class StartGates implements LeaderTask {
       }
     }
     byService.forEach((service, calls) -> of(type).held(service, calls));
-  }
-
-  /**
-   * Whether a trial of the first step would have shown this part. Only the first channel of that
-   * step is remembered, so all channels with its name are taken to be read beside it.
-   */
-  private boolean isForeseen(Part part, Append append) {
-    var flow = scheduler.flowOfParked(append.getWorkflow());
-    return flow.isEmpty()
-        || append.getPartsList().stream()
-            .flatMap(StartGates::channelsReadIn)
-            .filter(channel -> ChannelHashes.of(channel) == flow.getAsInt())
-            .anyMatch(
-                first -> channelsReadIn(part).anyMatch(it -> it.getName().equals(first.getName())));
-  }
-
-  private static Stream<ChannelId> channelsReadIn(Part part) {
-    return part.getClaimsList().stream().map(claim -> claim.getPattern().getChannel());
   }
 
   @Override

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -172,14 +171,6 @@ public final class WorkflowScheduler implements LeaderTask {
   public boolean isSleeper(WorkflowState workflow) {
     long ageMillis = loop.wallMillis() - workflow.start().getWallMillis();
     return ageMillis > loop.timings().admission().sleeperMillis;
-  }
-
-  /** The flow that a workflow had when it last parked. Empty if it is still in its first step. */
-  OptionalInt flowOfParked(String id) {
-    var workflow = workflows.findInMemory(id);
-    return workflow == null || workflow.isNew()
-        ? OptionalInt.empty()
-        : OptionalInt.of(workflow.flow());
   }
 
   /** Null unless the workflow is assigned. */
