@@ -293,10 +293,13 @@ Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was
 | 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. A retry had restarted that timer, and the swap then changed the branch's past, so the cut no longer found it. **It is fixed,** with a test in `SwappedPastsTest`. |
 | 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. The cure is a limit in the `Purge` command, with a check that purging still keeps up. |
 
-### Seeds 1706 and 1926, and three changes that were taken back
+### Seeds 1706 and 1926: a copy that began again and again
 
-Both pass on 5f160fdd and on today's code, and **fail on 6a048898** with `FINISHES`: a drain has not ended when the time is up. No answer is wrong. Each has one shard.
-In 1926 the copies make progress, but 2.3 MB take 70 s, and the drains need three of those in turn. In 1706, 1.2 MB take 55 s. Both are about 65 KB a second, shared among the copies. So the likely cause is the slow pace that the simulation gives copies, with a state that the new loads have made larger, against a fixed time to finish.
+Both failed on 6a048898 with `FINISHES`: a drain had not ended when the time was up. No answer was wrong. Three changes of [back-pressure](back-pressure.md) were taken back for it, which only hid the failure. They are restored.
 
-There was no time to mend it, and we did not want to loosen the test. So the three changes of timing since the last full pass were taken back together: cba9069e and 0a389541, which mend two faults of [back-pressure](back-pressure.md), and 06437a5f, which lets a claim's poll wait behind answers.
-**That hides these seeds' failure and does not cure it, and it brings those faults back.** [One patch](experiments/admission/gentler-back-pressure.patch) restores all three, and then shows the failure.
+**Our first guess was wrong.** We blamed the simulation's pace for copies, 64 KB a second. The traces show that the leader threw copies away. It trimmed any log that had outgrown the state, since a copy then costs less, and it did so under a copy that was making progress.
+That copy was of no use then, and the next one met the same end. In 1706 three replicas began again nine times in 83 s, until the load was over. In 1926 two replicas finished a copy of 51 s, lost the log two seconds later, and copied for 70 s more.
+A real cluster does the same whenever a shard's log grows by 2 GB, and by more than its state, during one copy.
+
+**The fix:** the leader keeps such a log for a follower that answers and is copying, or is still working through the log that follows its copy. Only a full disk overrules that. A follower that is silent, or merely slow, loses the log as before.
+With the same seeds, no copy from a lasting leader is abandoned, and the drains end after 154 and 65 s of virtual time, where they had not by 189 and 191. `SoundMajorityTest` has both cases.

@@ -1508,7 +1508,7 @@ The benchmark's driver now obeys `Retry-After`, and `flash-sale` names its flows
 
 ## The peak, real machines and the new features
 
-These are the changes since c600da7c. Three late changes [were taken back](bugs.md#open-seeds), and with them what they did to `BusyShardTest` and `PullTest`. Each area lists its own changes. The second readings at the end are by models that had not written the code; they read the diffs, and ran nothing.
+These are the changes since c600da7c. Each area lists its own changes. The second readings at the end are by models that had not written the code; they read the diffs, and ran nothing.
 
 ### Stale replies and patches
 
@@ -1632,3 +1632,8 @@ These are the changes since c600da7c. Three late changes [were taken back](bugs.
 - Product code: no wrong answer found. Users' text enters the page only as text nodes, and paths are encoded. Numbers in a message keep their digits. One dialog has one message id.
 - Minor: if a message has been saved (202) and a later poll gets 401, 403 or 429, `messages.js` unlocks the fields and no longer says that it is saved. A changed body then gets 409, so nothing wrong is recorded.
 - Minor: the triggers page finds "stuck" among the first 250 paused workflows only, so a schedule can show "active" beyond that.
+
+## A log that is kept for a copy
+
+`SoundMajorityTest.aCopyThatTheLogNoLongerContinuesIsNotFinished` had the log trimmed under a copy by letting it outgrow the state. That trimming [was the bug of seeds 1706 and 1926](bugs.md#open-seeds). The test now also cuts the receiver off meanwhile, which still loses it the log, and asserts the same.
+Its old steps are the new test `aCopyThatMakesProgressKeepsALogThatOutgrowsTheState`, which allows no abandoned copy.

@@ -46,7 +46,7 @@ The new build seemed to refuse more before the death, so we suspected [its back-
 | **Without the rule that a limit stops growing while writes queue** | 2,500 | 2,460 | 1,448 | 58; 287 |
 | 91084907, for 65 s in which one machine dies | **5,000** | 3,147 | 120,237 | 145; 2,929, and 27,148 at most |
 
-The real machines did not tell the two apart. The rule was removed because it refused starts in virtual time with uneven links, but [that change was taken back](bugs.md#open-seeds) for now. **The peak is not carried on six of these machines, with or without a death.**
+The real machines did not tell the two apart. The rule was removed because it refused starts in virtual time with uneven links. **The peak is not carried on six of these machines, with or without a death.**
 
 **Power cuts.** At 900 a second, one machine lost its unsynced writes and its marks, then a zone, and then all six. No acknowledged commit was lost, no purchase aborted, and no operator was needed. After the last cut, waits were normal again in about 35 s. The longest was 71 s, which we did not explain.
 

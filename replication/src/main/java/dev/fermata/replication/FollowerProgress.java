@@ -80,6 +80,9 @@ final class FollowerProgress {
   /** Whether entries are being read from disk for the follower. */
   boolean loading;
 
+  /** Whether it is copying the state, or still working through a long log that follows its copy. */
+  boolean catchesUpFromCopy;
+
   FollowerProgress(String name, long firstRound, long now) {
     this.name = name;
     this.firstRound = firstRound;

@@ -435,14 +435,23 @@ final class Leadership {
    * The index above which some follower needs the log. A follower that has not reported its match
    * index may need all of it. So may a follower that is below the log's floor and answers, because
    * it is copying a state, perhaps from an earlier leader.
+   *
+   * <p>A log that outgrows the state is kept only for a follower that catches up from a copy.
+   * Another copy would take as long as that one, and the log would outgrow it again for as long as
+   * the load lasts.
    */
   private long lowestIndexNeeded() {
     long lowest = Long.MAX_VALUE;
     long patience = formats.isTrial() ? Long.MAX_VALUE : host.settings.absenceMillis();
+    boolean tooLong = log.outgrowsTheState();
     for (FollowerProgress follower : followers.values()) {
+      follower.catchesUpFromCopy =
+          follower.silentMillis(host.now()) < host.timings.raft().leaderTimeoutMillis
+              && (follower.matchIndex < log.floor() || (follower.catchesUpFromCopy && tooLong));
       boolean usesLog =
           follower.matchIndex == 0 || follower.matchIndex >= log.floor() || follower.isUp(host);
-      if (usesLog && follower.silentMillis(host.now()) < patience) {
+      if ((tooLong ? follower.catchesUpFromCopy : usesLog)
+          && follower.silentMillis(host.now()) < patience) {
         lowest = Math.min(lowest, Math.max(follower.matchIndex, log.floor()));
       }
     }

@@ -471,9 +471,15 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
 
   private void trim() {
     if (!copies.needsTheLog()) {
-      long wanted = Math.min(sender.wantedAbove(), guard.wantedAbove);
-      withState(() -> state.trim(Math.min(wanted, keepsAbove.applyAsLong(state.store()))));
+      withState(() -> state.trim(Math.min(guard.wantedAbove, wantedHereAbove())));
     }
+  }
+
+  /** Only the leader decides to keep a log that outgrows the state. */
+  private long wantedHereAbove() {
+    return log.outgrowsTheState()
+        ? Long.MAX_VALUE
+        : Math.min(sender.wantedAbove(), keepsAbove.applyAsLong(state.store()));
   }
 
   long appliedIndex() {

@@ -200,9 +200,30 @@ class SoundMajorityTest {
     assertThat(s.writeOn("ABC")).isTrue();
   }
 
-  /** The log is trimmed during the copy, since it outgrows the state. */
+  /** The log is trimmed during the copy, since it outgrows the state while C is silent. */
   @Test
   void aCopyThatTheLogNoLongerContinuesIsNotFinished() {
+    beginALongCopyToC();
+    s.links = (from, to, _) -> from != s.c && to != s.c;
+    outgrowTheState();
+    s.connectAll();
+
+    s.expectWhole("ABC");
+    assertThat(s.figure("COPY_FINISHED")).isOne();
+    assertThat(s.figure("COPY_ABANDONED")).isPositive();
+  }
+
+  @Test
+  void aCopyThatMakesProgressKeepsALogThatOutgrowsTheState() {
+    beginALongCopyToC();
+    outgrowTheState();
+
+    s.expectWhole("ABC");
+    assertThat(s.figure("COPY_FINISHED")).isOne();
+    assertThat(s.figure("COPY_ABANDONED")).isZero();
+  }
+
+  private void beginALongCopyToC() {
     s.c.stop(MemoryDisk::wipe);
     for (int key = 100; key < 200; key++) {
       s.a.hashMachine.write(key, 4000);
@@ -210,14 +231,13 @@ class SoundMajorityTest {
     s.runFor(3000);
     s.c.start(false);
     assertThat(s.runUntil(() -> s.figure("COPY_STARTED") > 0, 5000)).isTrue();
+  }
+
+  private void outgrowTheState() {
     for (int i = 0; i < 200; i++) {
       s.leaders().getFirst().hashMachine.write(100, 4000);
     }
     s.runFor(3000);
-
-    s.expectWhole("ABC");
-    assertThat(s.figure("COPY_FINISHED")).isOne();
-    assertThat(s.figure("COPY_ABANDONED")).isPositive();
   }
 
   private List<Server> all(String names) {

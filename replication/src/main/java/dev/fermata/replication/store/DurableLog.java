@@ -355,7 +355,7 @@ public final class DurableLog {
    * Deletes old entries once there are clearly more than should be kept.
    *
    * @param flushed the index up to which the state no longer needs them
-   * @param wanted the index above which another replica still does
+   * @param wanted the index above which another replica still does. Only a full disk overrules it
    */
   public void trim(long flushed, long wanted) {
     long bytes = head.getBytes();
@@ -367,16 +367,22 @@ public final class DurableLog {
     // Keeps a margin below the needed index, since a restarted replica's commit index is behind its
     // log.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
-    long needed = isTooLong() ? last() : Math.min(last(), wanted);
+    long needed = fillsTheDisk() ? last() : Math.min(last(), wanted);
     trimUpTo(Math.min(flushed, needed - margin));
   }
 
-  /** Whether a copy of the state would cost less than keeping this log. */
   public boolean isTooLong() {
+    return outgrowsTheState() || fillsTheDisk();
+  }
+
+  /** Whether a copy of the state would cost less than sending this log. */
+  public boolean outgrowsTheState() {
     long bytes = head.getBytes();
-    return (bytes > MIN_GROWTH * host.settings.keptLogBytes()
-            && bytes > host.disk.roomForLog(group))
-        || bytes > host.disk.spareBytes();
+    return bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group);
+  }
+
+  private boolean fillsTheDisk() {
+    return head.getBytes() > host.disk.spareBytes();
   }
 
   public void trimUpTo(long index) {
