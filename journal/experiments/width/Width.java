@@ -51,6 +51,14 @@ public class Width {
       transact(id(), "put", 100, i -> op("jobs", id, "tuple", "{\"n\":" + i + ",\"what\":\"work\"}", 1));
       transact(id(), "take", 100, i -> op("jobs", id, "match", "{\"n\":" + i + "}", 1));
     });
+    if ("list".matches("(" + only + ").*")) {
+      transact("supplies", "put", 1_000, i -> op("supplies", "i" + i, "tuple", "{}", 1L << 40));
+      IntStream.range(0, 1_000).parallel().forEach(i -> requisition("listed-" + i, "r" + i % 100));
+      time("list: 10 by a label", 1, () -> check(listed("label.requester=r" + uneven() % 100) == 10));
+      time("list: 1,000 by a prefix", 1, () -> check(listed("prefix=listed-") == 1_000));
+      time("list: 1,000 by their state", 1, () -> check(listed("state=running") == 1_000));
+      for (int n : new int[] {1, 50}) time("messages: a start and " + n, 1, () -> amend(n));
+    }
     time("purchase: 1 line", 1, () -> purchase(1));
     time("purchase: 8 lines", 1, () -> purchase(8));
     time("purchase: 200 lines", 1, () -> purchase(200));
@@ -157,6 +165,30 @@ public class Width {
         + list(10, i -> "{\"name\":\"s" + i + "\",\"keyed\":true}")
         + ",\"minQuotes\":10,\"quoteTimeoutMs\":30000,\"approvalTimeoutMs\":30000}}");
     check(ask("GET", path + "?wait=30s", null).contains("\"committed\""));
+  }
+
+  static void requisition(String id, String requester) {
+    ask("PUT", "/v1/workflows/" + id, "{\"type\":\"requisition\",\"input\":{\"requester\":\"" + requester + "\",\"item\":\"i" + uneven()
+        + "\",\"quantity\":99,\"unitCents\":7,\"approvers\":[\"dana\"]}}");
+  }
+
+  static int listed(String filter) {
+    int rows = 0;
+    String after = null;
+    do {
+      var page = ask("GET", "/v1/workflows?limit=250&" + filter + (after == null ? "" : "&after=" + java.net.URLEncoder.encode(after, ISO_8859_1)), null);
+      for (int at = 0; (at = page.indexOf("\"id\":\"listed-", at + 1)) > 0; ) rows++;
+      after = next(page);
+    } while (after != null);
+    return rows;
+  }
+
+  static void amend(int times) {
+    var id = id();
+    requisition(id, "other");
+    for (int i = 1; i <= times; i++) {
+      check(ask("PUT", "/v1/workflows/" + id + "/mailboxes/amend/m" + i + "?wait=5s", "{\"quantity\":" + (99 - i) + "}").contains("\"cents\":" + 7 * (99 - i)));
+    }
   }
 
   static void serveStubs(int port) throws Exception {
