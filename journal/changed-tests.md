@@ -1637,3 +1637,8 @@ These are the changes since c600da7c. Each area lists its own changes. The secon
 
 `SoundMajorityTest.aCopyThatTheLogNoLongerContinuesIsNotFinished` had the log trimmed under a copy by letting it outgrow the state. That trimming [was the bug of seeds 1706 and 1926](bugs.md#open-seeds). The test now also cuts the receiver off meanwhile, which still loses it the log, and asserts the same.
 Its old steps are the new test `aCopyThatMakesProgressKeepsALogThatOutgrowsTheState`, which allows no abandoned copy.
+
+## Plain words in messages
+
+Errors, pauses and help texts now say "call with side effects", "leaves out" and "recovery point" in place of "deed", "owes" and "cut". The tests that quote them follow, and assert the same sentence as before:
+`InboxIT`, `RepairIT`, `ConsumerDeedsTest`, `MigratedMatchesTest`, `MigratedRepliesTest`, `RestoredDeedsTest`, `RuleTest` and `DamagedArchiveTest`.

@@ -34,7 +34,7 @@ export class WorkflowAbortedError extends Error {
 }
 
 /**
- * Thrown by a handler to fail an attempt with an HTTP status. By default a keyed call is then retried if the status is
+ * Thrown by a handler to fail an attempt with an HTTP status. By default an idempotent call is then retried if the status is
  * 408, 429 or 5xx. The message is kept in the workflow's journal.
  */
 export class AttemptFailedError extends Error {

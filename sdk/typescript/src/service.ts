@@ -5,7 +5,7 @@ import { toJson } from "./json.js";
 export interface Call {
   /** Names the call. Its notice, confirm or release has the same id, and a key of its own. */
   readonly id: string;
-  /** The same for every attempt at this deed. Store it with the work, since two attempts can run at once. */
+  /** The same for every attempt at this call. Store it with the work, since two attempts can run at once. */
   readonly idempotencyKey: string;
   readonly operation: string;
   readonly workflowId: string;

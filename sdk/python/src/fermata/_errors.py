@@ -29,7 +29,7 @@ class WorkflowAbortedError(Exception):
 class AttemptFailedError(Exception):
     """Raised by a handler to fail an attempt with an HTTP status. The message is kept in the workflow's journal.
 
-    By default a keyed call is then retried if the status is 408, 429 or 5xx, and no sooner than `retry_after` seconds.
+    By default an idempotent call is then retried if the status is 408, 429 or 5xx, and no sooner than `retry_after` seconds.
     `busy` says that a participant only waits for others, which counts as no failure.
     """
 

@@ -20,7 +20,7 @@ class Call:
     id: str
     """Names the call. Its notice, confirm or release has the same id, and a key of its own."""
     idempotency_key: str
-    """The same for every attempt at this deed. Store it with the work, since two attempts can run at once."""
+    """The same for every attempt at this call. Store it with the work, since two attempts can run at once."""
     operation: str
     workflow_id: str
     namespace: str = "default"

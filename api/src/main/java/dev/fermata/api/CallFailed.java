@@ -90,7 +90,7 @@ public final class CallFailed extends RuntimeException {
 
   /**
    * The body of a refusal or of an unreadable answer, as text, or else empty. Of a status that was
-   * retried, and of a 409 to a keyed call, it is the first 16 KiB.
+   * retried, and of a 409 to an idempotent call, it is the first 16 KiB.
    */
   public String body() {
     return body;

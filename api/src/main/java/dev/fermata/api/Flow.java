@@ -59,10 +59,10 @@ public interface Flow {
   <T extends Record> Reserved<T> reserve(Pattern<T> pattern, long copies, Duration duration);
 
   /**
-   * Changes a reservation to so many copies, and keeps its deadline. A cut is always granted: it
-   * gives back the last copies, frees them at once, and no longer needs them to exist. A rise takes
-   * further free copies of the same pattern. If there are too few it is {@code CONTESTED}, and the
-   * reservation stays as it was.
+   * Changes a reservation to so many copies, and keeps its deadline. A reduction is always granted:
+   * it gives back the last copies, frees them at once, and no longer needs them to exist. A rise
+   * takes further free copies of the same pattern. If there are too few it is {@code CONTESTED},
+   * and the reservation stays as it was.
    *
    * @param reserved any granted result of that reservation. The calling branch must have made it,
    *     or joined the branch that did
@@ -135,8 +135,8 @@ public interface Flow {
 
   /**
    * Looks at one tuple that matches now, without binding the workflow to it. It never waits for a
-   * tuple and claims nothing, so no later change rewinds the workflow. What it saw is recorded, and
-   * this branch sees the same again after a rewind, a migration or a failover.
+   * tuple and does not depend on it, so no later change rewinds the workflow. What it saw is
+   * recorded, and this branch sees the same again after a rewind, a migration or a failover.
    *
    * <p>It sees what a client would: every acknowledged commit, and none of this workflow's staged
    * puts and takes. On a private channel it is the same as {@link #tryRead(Pattern)}. To depend on
@@ -255,19 +255,23 @@ public interface Flow {
       Mailbox<I, O> mailbox, Duration timeout);
 
   /**
-   * Answers a message, and waits until that is durable. A reply is a deed: the workflow commits
-   * having given it, or not at all. So keep what it has matched out of the reply.
+   * Answers a message, and waits until that is durable. The response counts as a call with side
+   * effects: a rewound workflow must give the same one, or it is paused. So keep data from matches
+   * out of the response.
    */
   @Waits
   <O extends Record> void reply(Message<?, O> message, O reply);
 
-  /** Answers a message with a refusal, which is a deed too. */
+  /** Answers a message with a refusal, which also counts as a call with side effects. */
   @Waits
   void refuse(Message<?, ?> message, String reason);
 
   // The end.
 
-  /** Stages a keyed call, which is made if and when the workflow commits. Its answer is dropped. */
+  /**
+   * Stages an idempotent call, which is made if and when the workflow commits. Its answer is
+   * dropped.
+   */
   <Q extends Record> void callAfterCommit(Operation<Q, ?> operation, Q request);
 
   /**

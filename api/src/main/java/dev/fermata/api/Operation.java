@@ -13,7 +13,8 @@ import java.util.function.Function;
  * <p>Each method that returns a changed operation may narrow the type of its request, so that a
  * chain of them can be assigned to a typed constant without type arguments.
  *
- * @param resent whether it is a keyed call, rather than a once call
+ * @param resent whether its calls are idempotent, and so may be sent again, rather than
+ *     at-most-once
  * @param timeout zero for none
  */
 public record Operation<Q extends Record, A extends Record>(
@@ -85,9 +86,9 @@ public record Operation<Q extends Record, A extends Record>(
   /** The operations of which exactly one follows a call that {@linkplain #prepares prepares}. */
   public record Endings(String confirm, String release) {}
 
-  /** Whether an operation's calls are questions or deeds. */
+  /** Whether an operation's calls are read-only or have side effects. */
   public enum Effect {
-    /** GET and HEAD are questions, and all other methods are deeds. */
+    /** GET and HEAD are read-only, and all other methods have side effects. */
     BY_METHOD,
     /** See {@link Operation#question}. */
     QUESTION,
@@ -100,32 +101,36 @@ public record Operation<Q extends Record, A extends Record>(
     this(service, name, answer, resent, timeout, Options.STANDARD);
   }
 
-  /** A once call: never sent twice, and so {@link CallFailed.Kind#LOST} if its sender dies. */
+  /**
+   * An operation whose calls are sent at most once. A call fails as {@link CallFailed.Kind#LOST} if
+   * its connection or its node is lost.
+   */
   public static <Q extends Record, A extends Record> Operation<Q, A> of(
       String service, String name, Class<A> answer) {
     return new Operation<>(service, name, answer, false, Duration.ZERO);
   }
 
   /**
-   * Declares that a call is harmless to ask anew with another request, or to leave unused, like a
-   * quote. After a rewind the workflow need not make it again. It stays a once call unless it is
-   * {@link #keyed}.
+   * Declares that a call is read-only: harmless to make again with another request, or to leave
+   * unused, like a quote. After a rewind the workflow need not make it again. It is still sent at
+   * most once, unless it is {@link #keyed}.
    */
   public <R extends Q> Operation<R, A> question() {
     return with(options.with(Effect.QUESTION));
   }
 
   /**
-   * Declares that a call changes the world, like a payment, even if its method is GET or HEAD.
-   * After a rewind the workflow must make all earlier deeds again before it sends a new one or
-   * commits. If it would not, it is paused as {@code conflict}.
+   * Declares that a call has side effects, like a payment, even if its method is GET or HEAD. After
+   * a rewind the workflow must make all earlier calls with side effects again before it sends a new
+   * one or commits. If it would not, it is paused as {@code conflict}.
    */
   public <R extends Q> Operation<R, A> deed() {
     return with(options.with(Effect.DEED));
   }
 
   /**
-   * Whether its calls are {@linkplain #question questions}, rather than {@linkplain #deed deeds}.
+   * Whether its calls are {@linkplain #question read-only}, rather than having {@linkplain #deed
+   * side effects}.
    */
   public boolean isQuestion() {
     if (options.endings.isPresent()) {
@@ -147,7 +152,7 @@ public record Operation<Q extends Record, A extends Record>(
   /**
    * Makes it {@link #keyed}, with a key that follows from a part of the request, such as {@code
    * keyedBy(Order::id)}. All calls of this operation with an equal part have one {@code
-   * Idempotency-Key}, in any workflow and any cluster. So a service makes the deed once, even if a
+   * Idempotency-Key}, in any workflow and any cluster. So a service acts only once, even if a
    * workflow is submitted again under another id.
    *
    * @param key returns text, a number or a record, and never null or empty text. It must not wait
@@ -159,9 +164,9 @@ public record Operation<Q extends Record, A extends Record>(
   }
 
   /**
-   * Says for how long the service remembers a key, in place of a day. A deed that may have arrived
-   * longer ago is not sent again until an operator says so: its workflow is paused as {@code
-   * key-expired}, and an after-commit call is kept as failed.
+   * Says for how long the service remembers a key, in place of a day. A call with side effects that
+   * may have arrived longer ago is not sent again until an operator says so: its workflow is paused
+   * as {@code key-expired}, and an after-commit call is kept as failed.
    */
   public <R extends Q> Operation<R, A> keyLifetime(Duration lifetime) {
     if (lifetime.isNegative() || lifetime.isZero()) {
@@ -174,7 +179,7 @@ public record Operation<Q extends Record, A extends Record>(
    * Makes a call the first phase of a two-phase commit, like a card's authorization. A success
    * binds the service, which then gets exactly one of these two operations, sent until it accepts
    * that: {@code confirm} if the workflow commits with this call, and {@code release} in every
-   * other case. The call is {@link #keyed}, and no rewind owes it.
+   * other case. The call is {@link #keyed}, and a rewound workflow need not make it again.
    *
    * <p>Both are a POST of {@code {"request": …, "answer": …}} with the call's {@code Fermata-Call}
    * and its own headers. If it had values in its path or query, the body has those as {@code
@@ -208,7 +213,7 @@ public record Operation<Q extends Record, A extends Record>(
   public <R extends Q> Operation<R, A> retrying(Retry retry) {
     if (!resent) {
       throw new IllegalArgumentException(
-          "A once call is never sent again. If '%s' honours Idempotency-Key, call keyed() first."
+          "An at-most-once call is never sent again. If '%s' honours Idempotency-Key, call keyed() first."
               .formatted(service));
     }
     return with(
@@ -245,9 +250,9 @@ public record Operation<Q extends Record, A extends Record>(
 
   /**
    * Uses another HTTP method than POST. That does not make it keyed: add {@link #keyed} to a GET, a
-   * PUT or a DELETE that is safe to repeat. A once call with side effects must be a POST or a
-   * PATCH, since a proxy may repeat any other method. A deploy refuses other such calls if it can
-   * see them, and otherwise the workflow is paused before the call is sent.
+   * PUT or a DELETE that is safe to repeat. An at-most-once call with side effects must be a POST
+   * or a PATCH, since a proxy may repeat any other method. A deploy refuses other such calls if it
+   * can see them, and otherwise the workflow is paused before the call is sent.
    */
   public <R extends Q> Operation<R, A> method(String method) {
     if (!method.matches("[A-Z]{1,20}") || method.equals("CONNECT")) {

@@ -8,9 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * When a keyed call is sent again, always under the same {@code Idempotency-Key}. The wait doubles
- * with each failed attempt, is shortened at random by up to a half, and is never shorter than the
- * service's {@code Retry-After}. It takes no thread and outlasts a failover.
+ * When an idempotent call is sent again, always under the same {@code Idempotency-Key}. The wait
+ * doubles with each failed attempt, is shortened at random by up to a half, and is never shorter
+ * than the service's {@code Retry-After}. It takes no thread and outlasts a failover.
  *
  * <pre>{@code
  * CHARGE.keyed().retrying(Retry.upTo(5).on(409, 503).backoff(ofSeconds(1), ofMinutes(1)))
@@ -45,7 +45,7 @@ public record Retry(
     }
   }
 
-  /** What keyed calls have by default: 10 attempts, with waits from 100 ms to 10 s. */
+  /** What idempotent calls have by default: 10 attempts, with waits from 100 ms to 10 s. */
   public static Retry standard() {
     return STANDARD;
   }

@@ -77,12 +77,15 @@ final class LimitsPage {
                   bytes("Answers", Budget.ANSWER_BYTES.most(), HALTED),
                   bytes("Requests that are open at once", Budget.UNSENT_BYTES.most(), HALTED),
                   bytes("One request, input or result", Budget.MESSAGE_BYTES.most(), HALTED),
-                  bytes("Staged and private tuples, and claims", Budget.TUPLE_BYTES.most(), HALTED),
+                  bytes(
+                      "Staged and private tuples, and read conditions",
+                      Budget.TUPLE_BYTES.most(),
+                      HALTED),
                   bytes(
                       "Tuples matched in the space, over its whole life",
                       Budget.OBSERVED_BYTES.most(),
                       HALTED),
-                  count("Labels, of all its branches together", Budget.LABELS.most(), HALTED),
+                  count("Labels, over all its branches", Budget.LABELS.most(), HALTED),
                   bytes("A label's name", Labels.MAX_NAME_BYTES, "`label` throws"),
                   bytes("A label's value", Labels.MAX_VALUE_BYTES, "`label` throws"),
                   count("Names given to `patched`", Budget.PATCHES.most(), HALTED),
@@ -99,13 +102,16 @@ final class LimitsPage {
                       "429 while some are unread, then 400"),
                   count("Prepares, over all its runs", Budget.PREPARES.most(), HALTED),
                   count(
-                      "Calls, confirms and starts after its commit",
+                      "After-commit calls, confirms and child workflows",
                       Budget.COMMIT_ACTIONS.most(),
                       HALTED),
                   bytes("The size of those", Budget.COMMIT_ACTION_BYTES.most(), HALTED),
-                  bytes("What it holds at a wait", Codec.MAX_COMPRESSIBLE_BYTES, "It is unsavable"),
+                  bytes(
+                      "What it holds at a wait",
+                      Codec.MAX_COMPRESSIBLE_BYTES,
+                      "It cannot be saved"),
                   count(
-                      "Events for which it holds something unsavable",
+                      "Journal events during which it holds something that cannot be saved",
                       Execution.MAX_UNSAVED_EVENTS,
                       "Paused as `unsavable`"),
                   bytes(
@@ -114,14 +120,14 @@ final class LimitsPage {
                       "It cannot be migrated or exported"))),
           new Group(
               "Counts and failed matches",
-              "A shard checks these at the commit. It examines only the tuples that an index offers.",
+              "At the commit, a shard checks that each count and each failed match is still true, by examining the tuples that an index offers. If a pattern has too many of those, the shard keeps a running count for it, called a counter.",
               List.of(
                   count(
                       "Tuples that one such match examines",
                       Budgets.DEFAULT.sliceTuples(),
-                      "It needs a counter"),
+                      "The shard builds a counter"),
                   count(
-                      "Small tuples that a workflow's matches without a counter examine on one shard",
+                      "Small tuples that one shard examines for all of a workflow's matches that have no counter",
                       Limits.MAX_SCAN_COST,
                       TOO_COSTLY),
                   count(
@@ -129,17 +135,17 @@ final class LimitsPage {
                       Counters.MAX_COUNTERS / 2,
                       TOO_COSTLY),
                   count(
-                      "A workflow's ranges times its changes to their channel, and pairs of keys or tuples with equal hashes",
+                      "A workflow's matches on ranges, multiplied by its changes to the same channel, plus pairs of keys or tuples with equal hashes",
                       ComparisonCost.MAX_COMPARISONS,
                       TOO_COSTLY),
                   count(
-                      "Fields of a channel that are indexed for good. As many more take turns",
+                      "Fields of a channel that keep their index for good",
                       ExtraIndex.PLACES,
-                      "The channel is scanned"),
+                      "As many more fields share indexes in turn, and the channel is scanned for a field that has none"),
                   count(
                       "Fields of a channel that have an index at once, whoever matches on them",
                       2 * ExtraIndex.PLACES,
-                      "Each match on a further one examines the whole channel, and a workflow with over 32 waits until an index gives way"))),
+                      "A match on any further field examines the whole channel. A workflow with over 32 such matches waits until an index is freed"))),
           new Group(
               "Computing",
               "[What a program may do](allowed-java.md#time-and-memory) describes the sandbox, whose limits are flags.",
@@ -149,7 +155,7 @@ final class LimitsPage {
                       "Simple steps in all",
                       Budget.COMPUTATION.most() * Budget.FUEL_PER_COMPUTE_UNIT,
                       HALTED),
-                  count("Depth of calls", Frames.MAX_DEPTH, HALTED),
+                  count("Depth of method calls", Frames.MAX_DEPTH, HALTED),
                   bytes("One array", Allocations.MAX_BYTES, HALTED),
                   count(
                       "Milliseconds of CPU between two waits",
@@ -211,7 +217,7 @@ final class LimitsPage {
                       "`UNREADABLE`; a posted one is refused"))),
           new Group(
               "Programs and clusters",
-              "An administrator meets these.",
+              "These matter to administrators.",
               List.of(
                   bytes("A JAR", Admin.MAX_JAR_BYTES, REFUSED),
                   bytes("Its contents, unpacked", ClassFiles.MAX_UNPACKED_BYTES, REFUSED),

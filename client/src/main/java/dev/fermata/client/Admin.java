@@ -190,8 +190,8 @@ public final class Admin {
   }
 
   /**
-   * Resumes a workflow that is paused as {@code conflict}, and lets it go on without the deeds that
-   * its status names. It leaves any other workflow alone.
+   * Resumes a workflow that is paused as {@code conflict}, and lets it go on without the missing
+   * calls that its status names. It leaves any other workflow alone.
    */
   public Status waive(String id) {
     return waive(id, List.of());
@@ -223,8 +223,8 @@ public final class Admin {
   }
 
   /**
-   * Resumes a paused workflow from keyed calls that have used up their attempts, and sends them
-   * again under their keys.
+   * Resumes a paused workflow from idempotent calls that have used up their attempts, and sends
+   * them again under their keys.
    *
    * @param call {@code SERVICE}, {@code SERVICE/OPERATION} or a key. It may be null if all such
    *     calls are of one operation
@@ -319,9 +319,9 @@ public final class Admin {
   }
 
   /**
-   * After a restore, lets the runs that a schedule or a consumer begins from now on make their
-   * deeds without a pause. Runs that it has begun, and a pause of the trigger itself, stay as they
-   * are.
+   * After a restore, lets the runs that a schedule or a consumer begins from now on make calls with
+   * side effects without a pause. Runs that it has begun, and a pause of the trigger itself, stay
+   * as they are.
    */
   public void resumeRestoredTrigger(String name) {
     var path = "/v1/admin/trigger-pauses/" + encode(name) + "?reason=restored";

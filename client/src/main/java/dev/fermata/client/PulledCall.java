@@ -21,8 +21,8 @@ public final class PulledCall {
   }
 
   /**
-   * The same for every attempt at this deed, and for no other deed. Store it with the work, since a
-   * stalled worker's attempt can run beside this one.
+   * The same for every attempt at this call, and for no other action. Store it with the work, since
+   * a stalled worker's attempt can run beside this one.
    */
   public String idempotencyKey() {
     return text("key");

@@ -83,7 +83,7 @@ final class Directory {
     if (old != null
         && !JsonObject.of(old.spec()).get("kind").equals(JsonObject.of(spec).get("kind"))) {
       return old.deleted()
-          ? ("The deleted %s '%s' still has runs, tuples with deeds, or a restore's mark. Define it again under that name,"
+          ? ("The deleted %s '%s' still has runs, tuples for which calls with side effects were sent, or a restore's mark. Define it again under that name,"
                   + " or let those runs end, take those tuples, and resume it with the reason 'restored'.")
               .formatted(JsonObject.of(old.spec()).text("kind"), name)
           : "'" + name + "' is another kind of trigger. Delete it first.";

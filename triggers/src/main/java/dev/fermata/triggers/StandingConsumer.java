@@ -245,7 +245,7 @@ record StandingConsumer(
       if (leftBy != null && !hasReported) {
         hasReported = true;
         round.report(
-            "a tuple of key '%s' waits, since %s has made deeds for it. Define that one so that it matches the tuple, or take the tuple."
+            "a tuple of key '%s' waits, since %s has made calls with side effects for it. Define that one so that it matches the tuple, or take the tuple."
                 .formatted(row.getKey(), leftBy));
       }
       while (wants(row, digest) && hasRoom()) {

@@ -439,7 +439,7 @@ public final class Triggers {
           // The pause of a delete is never refused, so it may have left one more.
           if (next.eras().size() > (old.paused() ? MAX_ERAS + 1 : MAX_ERAS)) {
             var behind =
-                "'%s' still owes times from before %d changes. Let it catch up, or delete it."
+                "'%s' still has runs due from before %d changes. Let it catch up, or delete it."
                     .formatted(old.name(), MAX_ERAS);
             then.accept(new Outcome.Refused<>(Why.CONFLICT, behind));
             return;

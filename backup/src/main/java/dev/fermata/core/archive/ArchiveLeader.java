@@ -135,7 +135,7 @@ public final class ArchiveLeader {
       case AWAIT -> gate.await(request.getAwait(), reply);
       case FLUSH -> {
         if (cutter == null) {
-          reply.accept(problem("only shard 0 makes cuts"));
+          reply.accept(problem("only shard 0 makes recovery points"));
         } else {
           cutter.flush(reply);
         }
@@ -297,7 +297,7 @@ public final class ArchiveLeader {
       return;
     }
     if (shipper == null || !shipper.url.equals(request.getUrl()) || isOvertaken(request)) {
-      reply.accept(problem("a later cut has been opened"));
+      reply.accept(problem("a later recovery point has been opened"));
       return;
     }
     if (round == null || !round.request.equals(request)) {
@@ -337,7 +337,7 @@ public final class ArchiveLeader {
   private void seal(SealCut seal, Consumer<ArchiveResponse> reply) {
     var opened = round;
     if (opened == null || opened.ticket != seal.getTicket()) {
-      reply.accept(problem("its leader changed during the cut"));
+      reply.accept(problem("its leader changed during the recovery point"));
       return;
     }
     opened.cut.seal(
@@ -347,7 +347,8 @@ public final class ArchiveLeader {
               if (tail.isEmpty()
                   || shipper == null
                   || !shipper.url.equals(opened.request.getUrl())) {
-                reply.accept(problem("the cut took too long, as when some shard has no leader"));
+                reply.accept(
+                    problem("the recovery point took too long, as when some shard has no leader"));
               } else {
                 shipper.ship(
                     opened.request,

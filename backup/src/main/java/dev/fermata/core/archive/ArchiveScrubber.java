@@ -95,7 +95,10 @@ final class ArchiveScrubber {
 
   private void note(String image, String damage) {
     if (spoiled.putIfAbsent(image, damage) == null) {
-      LOG.error("{} The cuts that need it cannot be restored, so {} is replaced", damage, image);
+      LOG.error(
+          "{} The recovery points that need it cannot be restored, so {} is replaced",
+          damage,
+          image);
     }
   }
 

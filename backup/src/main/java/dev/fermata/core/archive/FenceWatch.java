@@ -46,7 +46,7 @@ public final class FenceWatch {
     if (fenced) {
       LOG.warn(
           "Another cluster has been promoted from this one's archive. This one becomes read-only for"
-              + " good, and adds a last cut if it still can");
+              + " good, and adds a last recovery point if it still can");
     }
     var ended = settings.toBuilder().setState(fenced ? State.FENCED : State.OFF);
     return ControlRequests.control(

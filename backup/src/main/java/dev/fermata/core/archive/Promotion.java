@@ -79,7 +79,7 @@ public record Promotion(ArchiveCut last) {
           "This archive is a backup, or an earlier release wrote it. Its cluster did not wait for it.");
     }
     if (last.getNumber() != latest.getNumber() - (hasEnded ? 1 : 0)) {
-      throw refusal("The archive's last cut is damaged.");
+      throw refusal("The archive's last recovery point is damaged.");
     }
     if (!word.original && !last.getStoreIdentity().equals(archive.identity())) {
       throw refusal(
@@ -91,7 +91,7 @@ public record Promotion(ArchiveCut last) {
             : CutLease.holdsAt(wallMillis, last);
     if (!word.neverForced && !last.getComplete() && !isRecent) {
       throw refusal(
-          "The archive had no cut in the last %d minutes, so it may have been stopped by force. If it was not, add --never-forced."
+          "The archive had no recovery point in the last %d minutes, so it may have been stopped by force. If it was not, add --never-forced."
               .formatted(CutLease.LENGTH.toMinutes()));
     }
     return new Promotion(last);

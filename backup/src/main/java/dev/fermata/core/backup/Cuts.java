@@ -112,7 +112,7 @@ public final class Cuts {
       memory.add(cut.tail.bytes() - before);
       if (memory.isExhausted()) {
         LOG.info(
-            "Shard {} gives up a cut after {} KiB of log, for lack of memory",
+            "Shard {} gives up a recovery point after {} KiB of log, for lack of memory",
             shard,
             cut.tail.bytes() >> 10);
         cut.abandon();

@@ -96,7 +96,7 @@ public final class RestoreProgress {
   public static void requireAgreement(LoadProgress shard, Piece closing) {
     if (shard.hasClosing() && !shard.getClosing().equals(closingOf(closing))) {
       throw new IllegalStateException(
-          ("An earlier command has loaded this cluster so that its workflows %s before their deeds."
+          ("An earlier command has loaded this cluster so that its workflows %s before calls with side effects."
                   + " Run that very command again, or begin anew with blank nodes.")
               .formatted(shard.getClosing().getLastState() ? "do not pause" : "may pause"));
     }

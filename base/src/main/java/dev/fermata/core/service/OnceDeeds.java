@@ -30,7 +30,7 @@ public final class OnceDeeds {
 
   /** Says why a call with this method is refused, and what its author can do. */
   public static String explain(String method) {
-    return ("A once call with side effects must be a POST or a PATCH, since a proxy may repeat a"
+    return ("An at-most-once call with side effects must be a POST or a PATCH, since a proxy may repeat a"
             + " %s. Add keyed() to the operation if it is safe to repeat, or question() if it"
             + " changes nothing.")
         .formatted(method);

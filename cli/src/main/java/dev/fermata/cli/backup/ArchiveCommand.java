@@ -50,7 +50,8 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Option(
       names = "--every",
       converter = Durations.class,
-      description = "The longest time between two cuts, up to 5s. Default: as it is, or 500ms.")
+      description =
+          "The longest time between two recovery points, up to 5s. Default: as it is, or 500ms.")
   private @Nullable Duration every;
 
   @Option(
@@ -173,7 +174,9 @@ public final class ArchiveCommand implements Callable<Integer> {
       text.append(
           "%s %s (%s).%n"
               .formatted(
-                  status.has("problem") ? "Its latest cut is at" : "It can be restored up to",
+                  status.has("problem")
+                      ? "Its latest recovery point is at"
+                      : "It can be restored up to",
                   status.at("/latest/position").asText(),
                   status.at("/latest/time").asText()));
     }

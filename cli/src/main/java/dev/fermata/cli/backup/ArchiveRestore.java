@@ -57,13 +57,15 @@ public final class ArchiveRestore extends Restore {
     reader = new ArchiveReader(archive, store::prefetch);
     var latest = archive.latest();
     if (!latest.hasManifest()) {
-      throw new IllegalArgumentException("There is no archive at " + url + ", or it has no cut.");
+      throw new IllegalArgumentException(
+          "There is no archive at " + url + ", or it has no recovery point.");
     }
     goal = archive.restorable(latest);
     lostLastCut =
         goal.getNumber() < latest.getNumber() - (latest.getEnd() == ArchiveCut.End.NONE ? 0 : 1);
     if (lostLastCut) {
-      Output.tell("The archive's last cut is damaged. The last sound one is at %s.", point());
+      Output.tell(
+          "The archive's last recovery point is damaged. The last sound one is at %s.", point());
     }
   }
 
@@ -166,7 +168,7 @@ public final class ArchiveRestore extends Restore {
     } catch (ObjectStore.Damaged e) {
       onShards(shards, shard -> reader.verifyOnly(shard, goal));
       throw new ObjectStore.Damaged(
-          "%s Its latest cut, at %s, does not need that, and can be restored."
+          "%s Its latest recovery point, at %s, does not need that, and can be restored."
               .formatted(e.getMessage(), point()));
     }
     if (lostLastCut) {

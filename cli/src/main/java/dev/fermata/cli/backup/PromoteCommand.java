@@ -36,7 +36,7 @@ public final class PromoteCommand implements Callable<Integer> {
       names = "--never-forced",
       description =
           "Your word that nobody has stopped this archive with --force. It is needed"
-              + " if the last cut is over 10 minutes old.")
+              + " if the last recovery point is over 10 minutes old.")
   private boolean neverForced;
 
   @Option(
@@ -68,7 +68,7 @@ public final class PromoteCommand implements Callable<Integer> {
       restore.beginFence(heir, word);
       long fencedAtNanos = System.nanoTime();
       Output.tell(
-          "The archive is at %s. Waiting %d s for the old cluster's last cut, and for its lease to run out...",
+          "The archive is at %s. Waiting %d s for the old cluster's last recovery point, and for its lease to run out...",
           restore.point(), Promotion.WAIT.toSeconds());
       restore.follow(client, _ -> {});
       Thread.sleep(Promotion.WAIT.minusNanos(System.nanoTime() - fencedAtNanos));
@@ -84,7 +84,7 @@ public final class PromoteCommand implements Callable<Integer> {
                   .formatted(heir, position, target.place()));
       if (promotion.last().getCallsOut() > 0) {
         Output.tell(
-            "Calls that had no response by the old cluster's last cut: %d. Here a once call of those is lost, and a keyed one is sent again.",
+            "Calls that had no response by the old cluster's last recovery point: %d. Of those, the at-most-once calls are lost, and the idempotent ones are sent again.",
             promotion.last().getCallsOut());
       }
     }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Creates a cluster from a backup or an archive, on blank nodes or on this machine.",
       "The cluster serves only once all is loaded. If the command is interrupted, run it again.",
-      "Then its workflows go on, and each pauses as 'restored' before its next deed.",
+      "Then its workflows go on, and each pauses as 'restored' before its next call with side effects.",
       "Their other calls ARE SENT, so for a drill name other services with --service."
     },
     footer = {
@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class RestoreCommand implements Callable<Integer> {
   static final String PAUSES =
-      "Its workflows pause before their next deed, which the old cluster may have made. See them"
+      "Its workflows pause before their next call with side effects, which the old cluster may have made. See them"
           + " with 'fermata list --reason restored', and let them go on with"
           + " 'fermata resume --all --reason restored'. So do the new runs of each schedule and consumer, until"
           + " 'fermata triggers --resume NAME --reason restored'.";
@@ -52,7 +52,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--at",
       paramLabel = "POSITION_OR_TIME",
-      description = "For an archive: its last cut up to here, such as 2027-01-08T14:30:00Z.")
+      description =
+          "For an archive: its last recovery point up to here, such as 2027-01-08T14:30:00Z.")
   private @Nullable String at;
 
   @Option(

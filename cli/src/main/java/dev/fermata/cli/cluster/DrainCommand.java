@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = {
-      "Moves all replicas off a node, and waits for its once calls. It can then be switched off.",
+      "Moves all replicas off a node, and waits for its at-most-once calls. It can then be switched off.",
       "Ctrl-C ends only the waiting."
     },
     footer = {"%nExample:", "  fermata drain n4"})

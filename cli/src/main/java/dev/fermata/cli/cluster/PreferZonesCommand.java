@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "prefer-zones",
     description = {
       "Keeps leaders and workflows in these zones, while nodes there can take them.",
-      "The other zones still vote and hold replicas. The leads move within about a minute."
+      "The other zones still vote and hold replicas. The leaders move within about a minute."
     },
     footer = {"%nExample:", "  fermata prefer-zones east central"})
 public final class PreferZonesCommand implements Callable<Integer> {

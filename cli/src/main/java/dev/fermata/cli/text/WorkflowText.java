@@ -242,7 +242,7 @@ public final class WorkflowText {
     summary.path("claims").forEach(claim -> table.add("claims", claim));
     return table
         + notShown(summary.at("/omitted/staged").asLong(), "more staged effects")
-        + notShown(summary.at("/omitted/claims").asLong(), "more claims");
+        + notShown(summary.at("/omitted/claims").asLong(), "more read conditions");
   }
 
   private static String journal(JsonNode summary, JsonNode incidents) {

@@ -28,8 +28,7 @@ public final class TriggersCommand implements Callable<Integer> {
       names = "--reason",
       paramLabel = "restored",
       description =
-          "With --resume: ends no pause, but lets the new runs of a trigger from a backup make their"
-              + " deeds. First take the tuples that the old cluster has consumed.")
+          "With --resume: ends no pause, but lets the new runs of a trigger from a backup make calls with side effects. First take the tuples that the old cluster has consumed.")
   private @Nullable String reason;
 
   @Option(

@@ -67,9 +67,9 @@ public final class MigrateCommand implements Callable<Integer> {
   @Option(
       names = "--allow-repeats",
       description =
-          "Also moves a workflow if the new code changes a deed or a timer that is open, or whose"
+          "Also moves a workflow if the new code changes a call with side effects or a timer that is open, or whose"
               + " answer its journal has not used. That call is made again, under a new key, and"
-              + " the old one is cancelled. Also waives all deeds that the workflow owes.")
+              + " the old one is cancelled. Also waives all of the workflow's missing calls.")
   private boolean allowRepeats;
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();

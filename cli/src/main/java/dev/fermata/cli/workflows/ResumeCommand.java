@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Lets paused workflows run again, on the program that they have. One whose trouble is still"
           + " there is paused again. To give it a fix, use 'fermata migrate'.",
-      "One that is paused as restored, key-expired, already-sent or id-taken may then repeat a deed. So --all"
+      "One that is paused as restored, key-expired, already-sent or id-taken may then repeat a call with side effects. So --all"
           + " leaves those out, unless that is the --reason.",
       "It fails if one that was named has ended."
     },
@@ -50,8 +50,7 @@ public final class ResumeCommand implements Callable<Integer> {
   @Option(
       names = "--waive",
       description =
-          "Resumes only those that are paused as conflict, and lets them go on without the deeds"
-              + " that they owe. Those stay done, so settle them with their services. One whose match has changed"
+          "Resumes only those that are paused as conflict, and lets them go on without the calls of earlier runs that they leave out. Those calls are not undone, so sort them out with their services. One whose match has changed"
               + " since a reply runs again from that match, without the messages that have come since.")
   private boolean waive;
 

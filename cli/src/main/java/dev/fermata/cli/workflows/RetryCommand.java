@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "retry",
     description = {
-      "Resumes paused workflows from a keyed call that has used up its attempts. The call is sent"
+      "Resumes paused workflows from an idempotent call that has used up its attempts. The call is sent"
           + " again under its key, and what followed its failure is run again.",
       "It fails if one that was named is not paused, or has no such call."
     },

@@ -287,11 +287,11 @@ class InboxIT {
       browser
           .open(url + "/#/workflow?id=bidder")
           .shows("anybody there?", "replied", "hello from ann");
-      browser.shows("it owes", "vase").photograph("conflict");
+      browser.shows("it leaves out", "vase").photograph("conflict");
       browser
           .click("Waive")
           .confirm()
-          .hides("it owes")
+          .hides("it leaves out")
           .shows("signals/never", "Reservations", "Until about")
           .photograph("reserved");
     }

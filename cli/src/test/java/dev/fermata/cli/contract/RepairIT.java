@@ -119,8 +119,9 @@ class RepairIT {
     assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "A reply has come");
     assertThat(run("resume", "batch", "--accept").succeeds()).contains("nothing to accept");
     run("resume", "batch", "--waive").succeeds();
-    Await.require("the debt", () -> status("batch").path("paused").toString().contains("owes"));
-    assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "owes", "--waive");
+    Await.require(
+        "the conflict", () -> status("batch").path("paused").toString().contains("leaves out"));
+    assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "leaves out", "--waive");
 
     run("resume", "--all", "--type", "payments").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));

@@ -78,7 +78,9 @@ public final class ArchiveAdmin {
             job.end(invalid(ArchiveModes.CHOOSE));
           } else if (wanted.getCutMillis() < MIN_CUT_MILLIS
               || wanted.getRetentionMillis() < MIN_RETENTION_MILLIS) {
-            job.end(invalid("Cuts are at least 50 ms apart, and are kept for at least 10 s."));
+            job.end(
+                invalid(
+                    "Recovery points are at least 50 ms apart, and are kept for at least 10 s."));
           } else if (jobs.router.view().getRestoring()) {
             refuse(job, Backups.RESTORING);
           } else if (present.getState() == State.OFF) {

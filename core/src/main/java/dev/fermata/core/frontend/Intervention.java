@@ -14,7 +14,7 @@ public final class Intervention {
   static final String NOTHING_TO_RETRY =
       "'%s' has no call to retry. It must be paused as failed or operator, and the call must be keyed"
           + " and have used up its attempts. If those of several operations have, name one."
-          + " A deed whose failure may have led to another deed must be named by its key.";
+          + " A call with side effects whose failure may have led to another such call must be named by its key.";
 
   final String id;
   final HomeRequest.Builder request;

@@ -23,7 +23,8 @@ public enum Budget {
       "bytes of outside answers and peeked tuples",
       "Have services answer with a reference."),
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
-  TUPLE_BYTES(8 << 20, "bytes of tuples and claims", "Split the work among several workflows."),
+  TUPLE_BYTES(
+      8 << 20, "bytes of tuples and read conditions", "Split the work among several workflows."),
   LABELS(Labels.MAX_COUNT, "labels", "Label only what clients search by."),
   PATCHES(256, "names of patches", "Give each place in the code one name."),
   PROGRESS_BYTES(4 << 10, "bytes of progress", "Publish a summary."),

@@ -30,13 +30,13 @@ public final class Conflicts {
 
   private static final String ADVICE =
       """
-      Nothing was committed, and no deed was sent twice. Cancel the workflow, or settle with the \
-      services what it owes, and then resume it with --waive.
-      The usual cures in the program:
+      Nothing was committed, and the rewind repeated no call. Cancel the workflow, or sort out those \
+      calls with their services, and then resume it with --waive.
+      The usual fixes in the program:
       - If a request names what was matched, mark its operation .question(), or use callAfterCommit.
       - Read now() before the match, and use flow.id() and an item's id in place of random().
       - Announce a race's winner with callAfterCommit, or fork the race before the match.
-      - To give up after a deed, throw flow.abort(...) and do not return.""";
+      - To give up after a call, throw flow.abort(...) and do not return.""";
 
   private Conflicts() {}
 
@@ -64,7 +64,7 @@ public final class Conflicts {
     var owed = Descriptions.some(ledger.owed(), MAX_DEEDS, deed -> describe(deed, calls));
     return new Stop(
         REASON,
-        "It would %s, but it owes what an earlier run has sent: %s.\n%s"
+        "It would %s, but it leaves out what an earlier run has sent: %s.\n%s"
             .formatted(nextActOf(sender), owed, ADVICE));
   }
 
@@ -73,7 +73,7 @@ public final class Conflicts {
    */
   private static String nextActOf(@Nullable Branch sender) {
     return sender != null && sender.waitingFor instanceof Wait.Calling(var deed, _)
-        ? "send the deed %s (%s)"
+        ? "send the call %s (%s)"
             .formatted(Descriptions.textOf(Descriptions.label(deed)), sender.location())
         : "commit";
   }
@@ -84,7 +84,7 @@ public final class Conflicts {
         """
         It would ask %s (%s), which an earlier run may have asked. Rewinds have cut off so much \
         since then that the answer is no longer kept.
-        Nothing was committed. Resume the workflow with --waive to ask such questions anew, or cancel it."""
+        Nothing was committed. Resume the workflow with --waive to send such calls again, or cancel it."""
             .formatted(
                 Descriptions.textOf(Descriptions.label(asker.awaitedCall())), asker.location()));
   }
@@ -106,7 +106,7 @@ public final class Conflicts {
 %s- Resume it with --waive to run it again from that line, without the messages that have \
 come since. Tuples and answers that have come still count.
 - Or put the old tuple back and resume it, or cancel it.
-The cure in the program is to peek before it asks, and to match after the reply, for \
+The fix in the program is to peek before it asks, and to match after the reply, for \
 example with tryRead(pattern.exactly(tuple)). If the reply was a tuple that answers \
 nobody, declare its channel with asStock()."""
             .formatted(
@@ -129,7 +129,7 @@ nobody, declare its channel with asStock()."""
 """
 %s: It would get %s, %s. %s.
 Nothing was committed. Resume the workflow with --waive if this wait is to have it. \
-Otherwise cancel the workflow. The cure in the program is to peek before it asks, and to \
+Otherwise cancel the workflow. The fix in the program is to peek before it asks, and to \
 match after the reply. If the channel's tuples answer nobody, declare it with asStock()."""
             .formatted(where, reply, why, OVER_A_REPLY));
   }
@@ -138,10 +138,10 @@ match after the reply. If the channel's tuples answer nobody, declare it with as
     return new Stop(
         REASON,
 """
-%s: It would look for a tuple on %s. Its retry has already taken one that fits, which may \
+%s: It would look for a tuple on %s. Its rerun has already taken one that fits, which may \
 have been the reply to the run before it. %s.
 Nothing was committed. Resume the workflow with --waive if that tuple was no reply. Otherwise \
-cancel the workflow. The cure in the program is to keep requests and replies on different \
+cancel the workflow. The fix in the program is to keep requests and replies on different \
 channels, or to tell them apart by their patterns. If the channel's tuples answer nobody, \
 declare it with asStock()."""
             .formatted(where, channel, OVER_A_REPLY));
@@ -168,7 +168,7 @@ it has now. Otherwise cancel it."""
 %s: Several equal tuples came on %s while the workflow was not running, and nothing shows \
 whether its other replies came before or after the one that this wait would get.
 Nothing was committed. Resume the workflow with --waive to give it the tuple first, or \
-cancel it. The cure in the program is to give each reply an id, so that no two are equal. \
+cancel it. The fix in the program is to give each reply an id, so that no two are equal. \
 If their order does not matter, declare the channel with asStock()."""
             .formatted(where, channel));
   }

@@ -488,7 +488,7 @@ final class Metrics implements Monitor {
         gauge(
             shard,
             "archive.lag.seconds",
-            "The age of the archive's latest cut",
+            "The age of the archive's latest recovery point",
             census -> census.getArchiveLagMillis() / 1e3),
         gauge(shard, "reservations", "Reservations in force", Census::getReservations),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));

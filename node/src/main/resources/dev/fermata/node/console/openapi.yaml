@@ -678,7 +678,7 @@ paths:
         - { $ref: '#/components/parameters/Stamp' }
         - name: reason
           in: query
-          description: Ends no pause, but lets the new runs of a trigger from a backup make their deeds unasked.
+          description: Ends no pause, but lets the new runs of a trigger from a backup make calls with side effects without pausing.
           schema: { type: string, enum: [restored] }
       responses:
         '200': { $ref: '#/components/responses/Trigger' }
@@ -967,7 +967,7 @@ paths:
         - $ref: '#/components/parameters/PauseReason'
         - name: waive
           in: query
-          description: A workflow that is paused as conflict goes on without the deeds that it owes. If a match has changed since a reply, it runs again from that match, without the messages that have come since. Otherwise it meets the same conflict again.
+          description: A workflow that is paused as conflict goes on without the calls of earlier runs that it leaves out. If a match has changed since a reply, it runs again from that match, without the messages that have come since. Otherwise it meets the same conflict again.
           schema: { type: boolean, default: false }
         - name: accept
           in: query
@@ -981,7 +981,7 @@ paths:
     x-scope: namespace
     post:
       operationId: retryCall
-      summary: Resume a paused workflow from a keyed call that has used up its attempts
+      summary: Resume a paused workflow from an idempotent call that has used up its attempts
       description: |
         The call is sent again under its key, and what followed its failure is run again, as after a rewind.
         A workflow that is not paused is left alone. It is 409 if the workflow has no such call, or is paused as anything but `failed` or `operator`.
@@ -1022,7 +1022,7 @@ paths:
                 allowRepeats:
                   type: boolean
                   default: false
-                  description: Also move one whose deeds or timers the new code would not make again. That cancels those that are open, and waives all deeds that it owes.
+                  description: Also move one whose calls with side effects, or whose timers, the new code would not make again. That cancels those that are open, and waives all missing calls.
       responses:
         '200':
           description: A result for each different id.
@@ -1137,7 +1137,7 @@ paths:
             schema: { $ref: '#/components/schemas/Zones' }
       responses:
         '200':
-          description: The zones that are now preferred. The leads follow within about a minute.
+          description: The zones that are now preferred. The leaders follow within about a minute.
           content:
             application/json:
               schema: { $ref: '#/components/schemas/Zones' }
@@ -1397,14 +1397,14 @@ components:
               mode:
                 enum: [backup, standby, unchosen]
                 description: One that an earlier release started is `unchosen`. It acts as a standby, and a PUT must name its mode.
-              problem: { type: string, description: Why the last try at a cut failed. }
+              problem: { type: string, description: Why the last try at a recovery point failed. }
               forceFrom: { type: string, format: date-time, description: While it is stopping. }
               latest:
                 type: object
                 required: [cut, position, time]
                 properties:
                   cut: { type: integer }
-                  promotable: { type: boolean, description: The cluster shows nothing after this cut until a later cut has it. }
+                  promotable: { type: boolean, description: The cluster shows nothing after this recovery point until a later one has it. }
                   position: { type: string }
                   time: { type: string, format: date-time }
     WriteMode:
@@ -1699,7 +1699,7 @@ components:
       properties:
         omitted:
           type: object
-          description: How many earlier events, and how many further effects and claims, the lists leave out.
+          description: How many earlier events, and how many further effects and read conditions, the lists leave out.
           required: [events, staged, claims]
           properties:
             events: { type: integer }

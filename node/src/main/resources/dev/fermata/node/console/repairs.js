@@ -30,7 +30,7 @@ export function repairs(id, refresh, tell) {
     resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason })).then(watchResumed)),
     accept: () => agreed(`Let ${id} commit with the changed values? The replies that it has had then count for those.`)
       && act(change('DELETE', path('admin/pauses', { reason: 'conflict', accept: true }))),
-    waive: () => agreed(`Let ${id} go on as its pause describes for a waiver? Deeds that it has sent stay done, so settle them with their services.`)
+    waive: () => agreed(`Let ${id} go on as its pause describes for a waiver? The calls that it has sent are not undone, so sort those out with their services.`)
       && act(change('DELETE', path('admin/pauses', { reason: 'conflict', waive: true }))),
     retry: ({ service, operation, key }) => agreed(`Send ${service}/${operation} again under its key? What followed its failure is run again.`)
       && act(change('POST', path('admin/retries', { call: key }))),

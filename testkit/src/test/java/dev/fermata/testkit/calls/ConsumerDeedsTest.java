@@ -96,7 +96,7 @@ class ConsumerDeedsTest {
 
     waive();
     assertThat(operations()).containsExactly("charge", "ask", "charge", "ask");
-    assertThat(bank.paused().getPaused().getDetail()).contains("would send the deed bank/charge");
+    assertThat(bank.paused().getPaused().getDetail()).contains("would send the call bank/charge");
   }
 
   @Test
@@ -351,7 +351,7 @@ class ConsumerDeedsTest {
     cluster.<Status>done(then -> cluster.lane().clientService().cancel(id, then));
     cluster.pass(ofMinutes(2));
     assertThat(operations()).containsOnlyOnce("wire");
-    assertThat(triggers().toString().contains("'c' has made deeds"))
+    assertThat(triggers().toString().contains("'c' has made calls with side effects"))
         .isEqualTo(!change.equals("nothing"));
 
     bank.put("second", "jobs", "{'id': 'o2'}", 1);

@@ -96,7 +96,8 @@ class MigratedMatchesTest {
     versions.start(
         "return \"\" + hold(flow, tell(flow, %s));".formatted(TIMES_OUT.formatted("good()")));
 
-    assertThat(versions.migrate(false)).contains("a match on offers that a deed has followed");
+    assertThat(versions.migrate(false))
+        .contains("a match on offers that a call with side effects has followed");
   }
 
   @ParameterizedTest
@@ -112,7 +113,8 @@ class MigratedMatchesTest {
     versions.put("names", "{'text': ''}");
     versions.start("return \"\" + hold(flow, tell(flow, %s));".formatted(match));
 
-    assertThat(versions.migrate(false)).contains("a match on names that a deed has followed");
+    assertThat(versions.migrate(false))
+        .contains("a match on names that a call with side effects has followed");
   }
 
   @Test
@@ -146,7 +148,8 @@ class MigratedMatchesTest {
         return hold(flow, tell(flow, flow.take(A).text()));
         """);
 
-    assertThat(versions.migrate(false)).contains("a match on a that a deed has followed");
+    assertThat(versions.migrate(false))
+        .contains("a match on a that a call with side effects has followed");
   }
 
   @ParameterizedTest

@@ -43,7 +43,7 @@ class MigratedRepliesTest {
     start(isTaken ? ASKS_ASIDE : ASKS_FIRST, by);
     reply(by);
 
-    assertThat(versions.migrate(false)).contains("other questions before a reply on buyer");
+    assertThat(versions.migrate(false)).contains("other read-only calls before a reply on buyer");
     assertThat(versions.finish()).isEqualTo("900");
   }
 
@@ -84,7 +84,7 @@ class MigratedRepliesTest {
         By.MESSAGE);
     reply(By.MESSAGE);
 
-    assertThat(versions.migrate(false)).contains("other questions before a reply on buyer");
+    assertThat(versions.migrate(false)).contains("other read-only calls before a reply on buyer");
   }
 
   @ParameterizedTest

@@ -278,7 +278,7 @@ class RestoredDeedsTest {
     bank.cluster.pass(ofSeconds(1));
     restoreAfter(ofSeconds(1));
     bank.cluster.pass(ofMinutes(61));
-    assertThat(bank.paused().getPaused().getDetail()).contains("its next deed");
+    assertThat(bank.paused().getPaused().getDetail()).contains("its next call with side effects");
     bank.transact(
         "dear", "{'take': [%s}], 'put': [%s, 'tuple': {'cents': 200}}]}".formatted(price, price));
     bank.resume("w");

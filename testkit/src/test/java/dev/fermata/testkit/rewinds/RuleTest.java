@@ -44,7 +44,7 @@ class RuleTest {
     assertThat(run.paused().getReason()).isEqualTo("conflict");
     assertThat(run.paused().getDetail())
         .contains("it needed at least 1 × {\"text\":\"a\"} on notes/lot")
-        .contains("send the deed bank/pay {\"text\":\"b\"} (Deeds.java:")
+        .contains("send the call bank/pay {\"text\":\"b\"} (Deeds.java:")
         .contains("has sent: bank/pay {\"text\":\"a\"}.")
         .contains("--waive", ".question()", "callAfterCommit");
     run.resume();
@@ -101,7 +101,7 @@ class RuleTest {
     changeLot("");
     cluster.put(GO, new Text(""));
 
-    assertThat(run.paused().getDetail()).contains("It would commit, but it owes");
+    assertThat(run.paused().getDetail()).contains("It would commit, but it leaves out");
     run.cancel();
     assertThat(run.abortReason()).isEqualTo("cancelled");
     assertThat(cluster.count(GO)).isOne();

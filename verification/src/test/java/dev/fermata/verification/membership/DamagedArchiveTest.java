@@ -113,7 +113,7 @@ class DamagedArchiveTest {
     old.fleet.scheduler.runFor(5_000);
     damage(outside.objects.ceilingKey("cuts/"), false);
     var heir = Region.standby(2, outside);
-    assertThatThrownBy(heir::promoted).hasMessageContaining("last cut is damaged");
+    assertThatThrownBy(heir::promoted).hasMessageContaining("last recovery point is damaged");
     heir.restored().fleet.scheduler.runFor(30_000);
 
     assertThat(heir.status("parked").getPaused().getReason()).isEqualTo("restored");

@@ -98,7 +98,7 @@ public final class DeedHistory {
   /** The operations of the deeds that are owed, with the attempts that made them. */
   List<String> owed() {
     return owedAmong(earlier.getKeysCount()).stream()
-        .map(it -> it.getMaker() == 0 ? "a deed" : sent.getMakers(it.getMaker() - 1))
+        .map(it -> it.getMaker() == 0 ? "a call" : sent.getMakers(it.getMaker() - 1))
         .distinct()
         .toList();
   }

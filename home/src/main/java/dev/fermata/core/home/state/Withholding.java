@@ -100,7 +100,7 @@ public final class Withholding {
   /** For the lists of calls. */
   static String describe(Intent intent, PastSends past) {
     return switch (causeOf(intent, past)) {
-      case OUT_OF_TURN -> "its workflow owes a deed of an earlier attempt at its tuple";
+      case OUT_OF_TURN -> "its workflow leaves out a call of an earlier attempt at its tuple";
       case ALREADY_SENT ->
           "an earlier attempt at its tuple has sent it"
               + (past.state().getWithdrawnBefore() ? ", and may have withdrawn it" : "");
@@ -126,7 +126,7 @@ public final class Withholding {
         outOfTurn = entry.delivery().intent();
       } else if (cause == Cause.FROM_BACKUP && entry.delivery().mayBeConfirmed()) {
         return fromBackup(
-            "may have committed it, and confirmed %s. Here that has neither a yes nor a no. Resume it to ask again under the same key, and to make all later deeds, or cancel it."
+            "may have committed it, and confirmed %s. Here that has neither a yes nor a no. Resume it to ask again under the same key, and to allow all later calls with side effects, or cancel it."
                 .formatted(nameOf(entry.delivery().intent())),
             workflow);
       } else if (cause == Cause.FROM_BACKUP) {
@@ -138,7 +138,7 @@ public final class Withholding {
     // Until the workflow has come to rest, another branch may yet ask for what is owed.
     return outOfTurn == null || workflow.isRunnable() || calls.expectsAResponse()
         ? null
-        : inDebt(Objects.requireNonNull(calls.deeds), "send the deed " + nameOf(outOfTurn));
+        : inDebt(Objects.requireNonNull(calls.deeds), "send the call " + nameOf(outOfTurn));
   }
 
   /** The pause that takes the place of this append, or null if it may be applied. */
@@ -225,7 +225,7 @@ public final class Withholding {
     var delivery = entry.delivery();
     var deed = delivery.intent();
     var detail =
-        ("The deed %s, with the key %s, is not sent again: %s. If the service has acted, answer"
+        ("The call %s, with the key %s, is not sent again: %s. If the service has acted, answer"
                 + " the call by hand. Then resume the workflow, which sends the call if it is still"
                 + " open.")
             .formatted(nameOf(deed), IdempotencyKeys.of(deed), delivery.report().getLastError());
@@ -239,11 +239,10 @@ public final class Withholding {
   private static Paused inDebt(DeedHistory deeds, String step) {
     var owed = new ArrayList<>(deeds.owed().stream().limit(MAX_OWED_SHOWN).toList());
     if (deeds.lacksSome()) {
-      owed.add("deeds of which no list is kept");
+      owed.add("calls of which no list is kept");
     }
     var detail =
-        ("It would %s, but it owes what earlier attempts at its tuple have sent: %s. Settle that"
-                + " with the services, and then resume it with a waiver, or cancel it.")
+        ("It would %s, but it leaves out what earlier attempts at its tuple have sent: %s. Sort that out with the services, and then resume it with --waive, or cancel it.")
             .formatted(step, String.join(", ", owed));
     var paused = Paused.newBuilder().setReason(Conflicts.REASON).setOwesEarlierAttempt(true);
     return paused.setDetail(detail).build();
@@ -251,7 +250,7 @@ public final class Withholding {
 
   private static Paused beforeDeedOfBackup(Intent deed, WorkflowState workflow) {
     return fromBackup(
-        "may have made its next deed, %s. Resume it to make that deed and all later ones, or cancel it."
+        "may have made its next call with side effects, %s. Resume it to make that call and all later ones, or cancel it."
             .formatted(nameOf(deed)),
         workflow);
   }

@@ -150,7 +150,7 @@ final class AskedQuestions {
     var subject = moved != null || leftOut.isEmpty() ? moved : uncompared;
     if (subject != null) {
       return Optional.of(
-          ("The new code asks other questions before a reply on %s, which would count as the reply"
+          ("The new code makes other read-only calls before a reply on %s, which would count as the reply"
                   + " to those. Allow repeats if it may.")
               .formatted(subject));
     }
@@ -161,7 +161,7 @@ final class AskedQuestions {
                 > messages;
     if (expectsAReply && old.getAskingQuestionsList().stream().anyMatch(leftOut::contains)) {
       return Optional.of(
-          "The new code leaves out a question that has been asked, and the next reply may be to"
+          "The new code leaves out a read-only call that has been sent, and the next reply may be to"
               + " that. Allow repeats if it may count all the same.");
     }
     comeToRest();

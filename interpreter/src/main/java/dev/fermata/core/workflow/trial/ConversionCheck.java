@@ -91,7 +91,7 @@ public final class ConversionCheck {
     return sent.getBinding() || sent.equals(SentKeys.getDefaultInstance())
         ? Optional.empty()
         : Optional.of(
-            "Its consumer's earlier attempts at its tuple have sent deeds. It may be paused as conflict or already-sent.");
+            "Its consumer's earlier attempts at its tuple have sent calls with side effects. It may be paused as conflict or already-sent.");
   }
 
   private MigrationVerdict verdict() {

@@ -322,7 +322,7 @@ public final class MigrationCheck {
       Execution execution, Premises premises, @Nullable NewClaim newClaim) {
     if (newClaim != null && newClaim.event() < execution.notes().lastDeedAt) {
       return Optional.of(
-          ("The new code puts or takes other tuples before a match that a deed has followed. It"
+          ("The new code puts or takes other tuples before a match that a call with side effects has followed. It"
                   + " would need %s from the space, or be rewound, which can end in a conflict."
                   + " Allow repeats to move it all the same.")
               .formatted(Descriptions.claim(newClaim.claim())));
@@ -333,7 +333,7 @@ public final class MigrationCheck {
               + " snapshot, although it has made a call.");
     } else if (premises.firstChanged() < execution.notes().lastDeedAt) {
       return Optional.of(
-          ("With the new code other tuples can serve a match on %s that a deed has followed. It"
+          ("With the new code other tuples can serve a match on %s that a call with side effects has followed. It"
                   + " would be rewound, which can end in a conflict. Allow repeats to move it all"
                   + " the same.")
               .formatted(premises.changedChannel()));

@@ -94,7 +94,7 @@ final class OnceCalls {
           if (!out.isEmpty()) {
             var oldest = out.getFirst();
             LOG.info(
-                "The stop or drain waits for {} once calls. The oldest is that of {} to {}/{}",
+                "The stop or drain waits for {} at-most-once calls. The oldest is that of {} to {}/{}",
                 out.size(),
                 oldest.workflow,
                 oldest.intent.getService(),
