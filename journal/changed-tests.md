@@ -1641,4 +1641,4 @@ Its old steps are the new test `aCopyThatMakesProgressKeepsALogThatOutgrowsTheSt
 ## Plain words in messages
 
 Errors, pauses and help texts now say "call with side effects", "leaves out" and "recovery point" in place of "deed", "owes" and "cut". The tests that quote them follow, and assert the same sentence as before:
-`InboxIT`, `RepairIT`, `ConsumerDeedsTest`, `MigratedMatchesTest`, `MigratedRepliesTest`, `RestoredDeedsTest`, `RuleTest` and `DamagedArchiveTest`.
+`InboxIT`, `RepairIT`, `ConsumerDeedsTest`, `MigratedMatchesTest`, `MigratedRepliesTest`, `RestoredDeedsTest`, `RuleTest`, `RunawayTest` and `DamagedArchiveTest`.

@@ -3,9 +3,9 @@ package dev.fermata.client;
 import java.time.Duration;
 
 /**
- * Thrown by a {@link Worker}'s handler to fail an attempt with an HTTP status. By default a keyed
- * call is then retried if the status is 408, 429 or 5xx. Otherwise its workflow gets a {@code
- * CallFailed}, whose body has the message as its {@code detail}.
+ * Thrown by a {@link Worker}'s handler to fail an attempt with an HTTP status. By default an
+ * idempotent call is then retried if the status is 408, 429 or 5xx. Otherwise its workflow gets a
+ * {@code CallFailed}, whose body has the message as its {@code detail}.
  */
 public final class AttemptFailedException extends RuntimeException {
   private static final long serialVersionUID = 1;

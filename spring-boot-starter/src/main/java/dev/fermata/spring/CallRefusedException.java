@@ -3,7 +3,7 @@ package dev.fermata.spring;
 /**
  * Thrown by a {@link FermataOperation} to answer with an error. The workflow gets a {@code
  * CallFailed} with this status, and with the message as the {@code detail} of its body. By default
- * a keyed call is first retried if the status is 408, 429 or 5xx.
+ * an idempotent call is first retried if the status is 408, 429 or 5xx.
  */
 public class CallRefusedException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -11,7 +11,8 @@ import java.lang.annotation.Target;
  * may also take a {@link ServiceCall}. It returns the answer's record, or nothing.
  *
  * <p>A {@link CallRefusedException}, or one of Spring's exceptions that names a status, gives the
- * workflow that status. Any other exception is logged and gives 500, which a keyed call retries.
+ * workflow that status. Any other exception is logged and gives 500, which an idempotent call
+ * retries.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -44,7 +44,7 @@ public final class ServiceCall {
   }
 
   /**
-   * The same for every attempt at this deed, and for no other deed. Store it in the transaction
+   * The same for every attempt at this call, and for no other action. Store it in the transaction
    * that does the work, under a unique constraint, since two attempts can run at once.
    */
   public String idempotencyKey() {

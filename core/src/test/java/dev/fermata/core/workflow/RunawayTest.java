@@ -20,7 +20,7 @@ class RunawayTest {
           endlessLoop             | halted    | endless loop
           endlessWaits            | halted    | 2000000 waits
           endlessWork             | halted    | units of computing
-          endlessPuts             | halted    | bytes of tuples and claims
+          endlessPuts             | halted    | bytes of tuples and read conditions
           endlessReading          | halted    | matched tuples in its journal
           endlessClock            | halted    | readings of the clock
           recursion               | halted    | nest too deeply
