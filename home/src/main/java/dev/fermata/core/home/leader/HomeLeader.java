@@ -121,8 +121,9 @@ public final class HomeLeader implements Home.Listener {
             workerPool,
             router.pinger(),
             loop,
-            lane,
+            lane.memory(),
             () -> Outages.shardGroups(router).findAny().isPresent(),
+            lane::isBehindOnAnswers,
             coordinator::hasRoomAt,
             this::watchAgain);
     slices = new Slices(loop, lane, shard);

@@ -87,11 +87,6 @@ public final class CallTable {
     return entries.get(call);
   }
 
-  /** How many calls, timers and memos it has. */
-  public int size() {
-    return entries.size();
-  }
-
   public boolean has(ByteString call) {
     return find(call) != null;
   }
@@ -121,7 +116,7 @@ public final class CallTable {
    */
   public boolean isGathering(int arriving) {
     return !isSending()
-        && AwaitedPost.countIn(this) > arriving
+        && open.stream().filter(entry -> entry.delivery != null).count() > arriving
         && answers.unseen().stream().allMatch(CallEntry::hasServicesValue);
   }
 
