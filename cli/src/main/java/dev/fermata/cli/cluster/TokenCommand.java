@@ -5,6 +5,8 @@ import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Role;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -45,6 +47,13 @@ public final class TokenCommand implements Runnable {
           "Confines it to this namespace. Without that it acts in 'default', and an admin's in any.")
   private @Nullable String namespace;
 
+  @Option(
+      names = "--service",
+      paramLabel = "NAME",
+      description =
+          "For the role work: a pulled service whose calls it may claim. Repeat it for more.")
+  private List<String> services = new ArrayList<>();
+
   @Option(names = "--days", description = "How long it lasts.")
   private int days = 90;
 
@@ -55,6 +64,7 @@ public final class TokenCommand implements Runnable {
     }
     var confinedTo = namespace == null ? null : Namespace.named(namespace);
     System.out.println(
-        new Authority(dir).token(Role.parse(role), holder, Duration.ofDays(days), confinedTo));
+        new Authority(dir)
+            .token(Role.parse(role), holder, Duration.ofDays(days), confinedTo, services));
   }
 }

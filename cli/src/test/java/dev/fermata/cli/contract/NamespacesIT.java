@@ -258,6 +258,7 @@ class NamespacesIT {
     var claim = "PUT /v1/services/{name}/claims/{id}";
     var same = "printer/claims/same?wait=60s&limit=10";
     team.ask(Role.SUBMIT, 403, claim, same, new byte[0]);
+    team.ask(Role.WORK, 403, claim, "approver/claims/other", new byte[0]);
     assertThat(team.ask(Role.WORK, 200, claim, same, new byte[0]))
         .contains(team.mark, "\"workflow\":\"job\"");
     team.ask(Role.WORK, 403, "GET /v1/workflows/{id}", "job", new byte[0]);
@@ -360,6 +361,10 @@ class NamespacesIT {
 
     /** The default namespace has the tokens of old, but for its admin. */
     String token(Role role) {
+      if (role == Role.WORK) {
+        var own = name.equals("default") ? null : Namespace.named(name);
+        return authority.token(role, name, Duration.ofHours(1), own, List.of("printer"));
+      }
       return name.equals("default") && role != Role.ADMIN
           ? oldToken(role)
           : authority.token(role, name, Duration.ofHours(1), Namespace.named(name));

@@ -262,7 +262,8 @@ class SecurityIT {
   }
 
   private static String token(Role role) {
-    return authority.token(role, "test", Duration.ofHours(1));
+    var services = role == Role.WORK ? List.of("printer") : List.<String>of();
+    return authority.token(role, "test", Duration.ofHours(1), null, services);
   }
 
   private static String url() {

@@ -38,6 +38,13 @@ final class ClaimRoutes {
   }
 
   private static void claim(Exchange exchange) {
+    if (!exchange.principal().mayClaimCallsOf(exchange.segment(2))) {
+      exchange.refuse(
+          new Problem(
+              403,
+              "This token may not claim that service's calls. Make one with 'fermata token --service'."));
+      return;
+    }
     var lease = exchange.parameter("lease");
     var limit = exchange.parameter("limit");
     var claim =

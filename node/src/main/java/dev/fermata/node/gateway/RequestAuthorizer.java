@@ -118,17 +118,18 @@ final class RequestAuthorizer {
     }
     return switch (tokens.check(token, Instant.now())) {
       case Verdict.Invalid(var why) -> new Problem(401, why);
-      case Verdict.Valid(var role, _, _) when !role.includes(needed) ->
+      case Verdict.Valid(var role, _, _, _) when !role.includes(needed) ->
           new Problem(403, "This needs the role %s, not %s.".formatted(needed, role));
-      case Verdict.Valid(_, _, var confinedTo)
+      case Verdict.Valid(_, _, var confinedTo, _)
           when confinedTo != null && route.scope() == Scope.CLUSTER ->
           new Problem(
               403,
               "This concerns the whole cluster, and the token acts only in the namespace '%s'."
                   .formatted(confinedTo));
-      case Verdict.Valid(var role, var holder, var confinedTo) -> {
+      case Verdict.Valid(var role, var holder, var confinedTo, var services) -> {
         var namespace = confinedTo == null ? Namespace.DEFAULT : confinedTo;
-        yield new Principal(holder, role, namespace, confinedTo == null && role == Role.ADMIN)
+        yield new Principal(
+                holder, role, namespace, confinedTo == null && role == Role.ADMIN, services)
             .choosing(request.header(NAMESPACE));
       }
     };

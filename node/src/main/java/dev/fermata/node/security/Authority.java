@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.security.auth.x500.X500Principal;
@@ -77,13 +78,23 @@ public final class Authority {
 
   /** With a namespace, the token is confined to that. */
   public String token(Role role, String holder, Duration lifetime, @Nullable Namespace namespace) {
+    return token(role, holder, lifetime, namespace, List.of());
+  }
+
+  /** The role {@code work} needs the services whose calls it may claim. */
+  public String token(
+      Role role,
+      String holder,
+      Duration lifetime,
+      @Nullable Namespace namespace,
+      List<String> services) {
     if (folder.revocations().holders().contains(holder)) {
       throw new IllegalArgumentException(
           "The holder '%s' is revoked, and so would this token be. Choose another name."
               .formatted(holder));
     }
     return new Tokens(folder.tokensKey(), Set.of())
-        .issue(role, holder, clock.instant().plus(lifetime), namespace);
+        .issue(role, holder, clock.instant().plus(lifetime), namespace, services);
   }
 
   public void revokeHolder(String holder) {

@@ -13,8 +13,8 @@ public enum Role {
   /** Starts and cancels workflows, and runs transactions. */
   SUBMIT,
   /**
-   * Claims the calls of pulled services, and nothing else. Whoever may submit a purchase must not
-   * be able to approve it, so only the later roles include this one.
+   * Claims the calls of the pulled services that its token names, and nothing else. Whoever may
+   * submit a purchase must not be able to approve it, so only the later roles include this one.
    */
   WORK,
   /** Deploys code and repairs workflows. It cannot say where services are. */

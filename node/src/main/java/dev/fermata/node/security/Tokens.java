@@ -1,12 +1,15 @@
 package dev.fermata.node.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.fermata.core.tuple.Namespace;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -18,14 +21,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A token of one namespace has that before its MAC, and is signed with a derived key. A release
  * that knows no namespaces would otherwise ignore the field, and admit it to the default one.
+ *
+ * <p>The role {@code work} is followed by its services, each as {@code ~} and its name in Base64.
  */
 public final class Tokens {
   /** The result of checking a token. */
   public sealed interface Verdict {
     /**
      * @param namespace the one that it is confined to, if it names one
+     * @param services those whose calls it may claim, if its role is {@link Role#WORK}
      */
-    record Valid(Role role, String holder, @Nullable Namespace namespace) implements Verdict {}
+    record Valid(Role role, String holder, @Nullable Namespace namespace, Set<String> services)
+        implements Verdict {
+      public Valid(Role role, String holder, @Nullable Namespace namespace) {
+        this(role, holder, namespace, Set.of());
+      }
+    }
 
     /** The reason never repeats the token. */
     record Invalid(String why) implements Verdict {}
@@ -70,6 +81,20 @@ public final class Tokens {
   }
 
   public String issue(Role role, String holder, Instant expiry, @Nullable Namespace namespace) {
+    return issue(role, holder, expiry, namespace, List.of());
+  }
+
+  public String issue(
+      Role role,
+      String holder,
+      Instant expiry,
+      @Nullable Namespace namespace,
+      List<String> services) {
+    if ((role == Role.WORK) == services.isEmpty() || services.contains("")) {
+      throw new IllegalArgumentException(
+          "A token of the role work names the services whose calls it may claim, with --service."
+              + " No other token names any.");
+    }
     if (role == Role.ANYONE || !holder.matches(HOLDER)) {
       throw new IllegalArgumentException(
           "A token needs a role, and a holder's name of 1 to 64 letters, digits, _ and -.");
@@ -80,6 +105,9 @@ public final class Tokens {
     }
     var claims =
         role
+            + services.stream()
+                .map(it -> "~" + TEXT.encodeToString(it.getBytes(UTF_8)))
+                .collect(joining())
             + "."
             + holder
             + "."
@@ -100,7 +128,11 @@ public final class Tokens {
       return new Verdict.Invalid("The token has expired. Make another with 'fermata token'.");
     }
     var namespace = parts.length == FIELDS_WITH_NAMESPACE ? Namespace.named(parts[3]) : null;
-    return new Verdict.Valid(Role.parse(parts[0]), parts[1], namespace);
+    var rights = List.of(parts[0].split("~", -1));
+    var services =
+        rights.stream().skip(1).map(it -> new String(Base64.getUrlDecoder().decode(it), UTF_8));
+    return new Verdict.Valid(
+        Role.parse(rights.getFirst()), parts[1], namespace, services.collect(toSet()));
   }
 
   /** Returns the holder, even of an expired or revoked token. Null if it is not of this cluster. */

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -116,7 +117,7 @@ class BodyAggregatorTest {
     Upload(Route route) {
       var exchange = new Exchange(this, _ -> {});
       exchange.authorized(
-          new Principal(holder, Role.ADMIN, Namespace.DEFAULT, true), null, _ -> {});
+          new Principal(holder, Role.ADMIN, Namespace.DEFAULT, true, Set.of()), null, _ -> {});
       body = bodyAggregator.gather(this, route, exchange);
     }
 

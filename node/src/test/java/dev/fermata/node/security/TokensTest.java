@@ -2,6 +2,7 @@ package dev.fermata.node.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.node.security.Tokens.Verdict;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -22,6 +24,19 @@ class TokensTest {
 
   private final Tokens tokens = new Tokens(new byte[Tokens.KEY_BYTES], Set.of());
   private final String token = tokens.issue(Role.READ, "ann", NOW.plusSeconds(60));
+
+  @Test
+  void aWorkersTokenNamesItsServices() {
+    var until = NOW.plusSeconds(60);
+    var worker = tokens.issue(Role.WORK, "ann", until, null, List.of("pdf.v2", "mail"));
+
+    assertThat(tokens.check(worker, NOW))
+        .isEqualTo(new Verdict.Valid(Role.WORK, "ann", null, Set.of("pdf.v2", "mail")));
+    assertThat(tokens.check(worker.replaceFirst("~", "~YQ~"), NOW))
+        .isInstanceOf(Verdict.Invalid.class);
+    assertThatThrownBy(() -> tokens.issue(Role.WORK, "ann", until))
+        .hasMessageContaining("--service");
+  }
 
   @Test
   void aTokenHasItsRoleUntilItExpires() {
