@@ -58,6 +58,11 @@ public record Channels<T extends Record>(
     return new Channel<>(name, key, type, true, namespace, isStock);
   }
 
+  /** The tuples under all keys, to look one up by a field or to list the first in an order. */
+  public EveryKey<T> everyKey() {
+    return new EveryKey<>(at(""), Optional.empty(), false);
+  }
+
   /** Leaves out the class, whose hash code differs between JVMs. */
   @Override
   public int hashCode() {

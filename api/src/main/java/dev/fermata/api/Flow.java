@@ -129,6 +129,15 @@ public interface Flow {
   @Waits
   <T extends Record> List<Copies<T>> readFirst(Ordered<T> tuples, int limit);
 
+  /**
+   * Reads the first tuples under all keys, in the snapshot of a {@linkplain Workflow#readOnly
+   * read-only} workflow. There are fewer than the limit only if no more match.
+   *
+   * @throws IllegalStateException in any other workflow, which can use {@link #peekFirst}
+   */
+  @Waits
+  <T extends Record> List<Keyed<T>> readFirst(EveryKey<T> tuples, int limit);
+
   /** How many copies match. Any change to them is a conflict, so prefer a counted read. */
   @Waits
   long count(Pattern<?> pattern);
@@ -144,6 +153,21 @@ public interface Flow {
    */
   @Waits
   <T extends Record> Optional<T> peek(Pattern<T> pattern);
+
+  /**
+   * Like {@link #peek}, for the first tuples under all keys. They are from one snapshot, and there
+   * are fewer than the limit only if no more matched in it. To depend on one, read or take it at
+   * its key. A tuple that arrives later never rewinds the workflow, so an empty list does not prove
+   * that a value is still unused at the commit.
+   *
+   * <pre>{@code
+   * for (var found : flow.peekFirst(ORDERS.everyKey().where(Order::ref, ref), 1)) {
+   *   flow.take(ORDERS.at(found.key()).exactly(found.tuple()));
+   * }
+   * }</pre>
+   */
+  @Waits
+  <T extends Record> List<Keyed<T>> peekFirst(EveryKey<T> tuples, int limit);
 
   /** Waits for a join or a choice. */
   @Waits

@@ -10,7 +10,9 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.MultisetHash;
+import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
+import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -84,9 +86,25 @@ final class Tuples {
 
   Found find(Find find) {
     var found = Found.newBuilder().setApplied(position);
+    if (find.getEveryKey()) {
+      return found.setSnapshot(position).addAllRows(rowsOfEveryKey(find.getPattern())).build();
+    }
     return find.getCountOnly()
         ? found.setTotal(count(find.getPattern())).build()
         : found.addAllRows(rows(find.getPattern())).build();
+  }
+
+  private List<Row> rowsOfEveryKey(Pattern pattern) {
+    var rows = new TreeMap<RowId, Row>();
+    for (var channel : channels.keySet()) {
+      if (channel.getName().equals(pattern.getChannel().getName())) {
+        for (var row : rows(pattern.toBuilder().setChannel(channel).build())) {
+          var place = Ordering.rowIn(pattern, channel.getKeyBytes(), row.getTuple());
+          rows.put(place, row.toBuilder().setKey(channel.getKey()).build());
+        }
+      }
+    }
+    return List.copyOf(rows.values());
   }
 
   boolean keeps(Claim claim) {

@@ -82,6 +82,12 @@ public final class Ordering {
             .isBefore(row);
   }
 
+  /** A row's place among those of any pattern. Without an order that is by key and name. */
+  public static RowId rowIn(Pattern pattern, ByteString key, ByteString tuple) {
+    var ordering = of(pattern);
+    return ordering == null ? new RowId(key, TupleName.ofTuple(tuple)) : ordering.rowOf(key, tuple);
+  }
+
   public RowId rowOf(ByteString key, ByteString tuple) {
     var json =
         sort.getPathCount() == 0

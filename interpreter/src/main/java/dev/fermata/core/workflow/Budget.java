@@ -22,6 +22,7 @@ public enum Budget {
       Limits.MAX_ANSWER_BYTES,
       "bytes of outside answers and peeked tuples",
       "Have services answer with a reference."),
+  PEEK_BYTES(1 << 20, "bytes of tuples in one peek", "Ask for fewer."),
   OBSERVED_BYTES(128 << 20, "bytes of matched tuples in its journal", "Read less, or less often."),
   TUPLE_BYTES(
       8 << 20, "bytes of tuples and read conditions", "Split the work among several workflows."),

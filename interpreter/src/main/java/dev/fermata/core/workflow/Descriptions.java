@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.WorkflowSummary.Need;
 import dev.fermata.core.workflow.format.Scratch;
@@ -49,7 +50,7 @@ public final class Descriptions {
       case Wait.Sleeping(var timer) ->
           new Need("sleep", timer.getTimeoutMillis() + " ms", null, at);
       case Wait.ReadingClock _ -> new Need("now", "the clock", null, at);
-      case Wait.Peeking peek -> new Need("peek", pattern(peek.want().pattern()), null, at);
+      case Wait.Peeking peek -> new Need("peek", patternOf(peek.want()), null, at);
       case Wait.Joining(var members, var quorum, int enough) -> {
         var share = quorum == Wait.Joining.Quorum.FIRST ? enough + " of " : "";
         yield new Need("join", share + branches(members), null, at);
@@ -77,7 +78,12 @@ public final class Descriptions {
       }
       case MATCH -> event.hasFinding() ? finding(event.getFinding()) : "";
       case NOW -> Instant.ofEpochMilli(event.getWallMillis()).toString();
-      case PEEK -> event.getPeeked().isEmpty() ? "no match" : clip(event.getPeeked());
+      case PEEK ->
+          event.getPeeked().isEmpty()
+              ? "no match"
+              : wait instanceof Wait.Peeking peek && peek.isOfEveryKey()
+                  ? finding(new Sighting(peek, event.getPeeked()).finding())
+                  : clip(event.getPeeked());
       case EXPIRE -> "its time is up";
       case RENAME -> "it goes on under another key, after a rewind";
       case SLEEP, JOIN, RECEIVE, UNRECOGNIZED -> "";
@@ -165,7 +171,16 @@ public final class Descriptions {
     }
     return finding.getPicksCount() == 0
         ? "counted " + finding.getCount()
-        : some(finding.getPicksList(), pick -> pick.getCopies() + " × " + clip(pick.getTuple()));
+        : some(finding.getPicksList(), Descriptions::pick);
+  }
+
+  private static String pick(SeenCopies pick) {
+    var key = pick.getKey().isEmpty() ? "" : " at " + pick.getKey();
+    return pick.getCopies() + " × " + clip(pick.getTuple()) + key;
+  }
+
+  private static String patternOf(Want want) {
+    return pattern(want.pattern()) + (want.verb() == Want.Verb.READ_EVERY_KEY ? "*" : "");
   }
 
   private static String want(Want want) {
@@ -178,9 +193,7 @@ public final class Descriptions {
     return (want.alternative() > 1 ? "or " : "")
         + words(want.verb())
         + (numbered ? " " + want.copies() + " × " : " ")
-        + (want.shared()
-            ? pattern(want.pattern())
-            : tuples(want.pattern()) + " on a private channel");
+        + (want.shared() ? patternOf(want) : tuples(want.pattern()) + " on a private channel");
   }
 
   private static String pattern(Pattern pattern) {

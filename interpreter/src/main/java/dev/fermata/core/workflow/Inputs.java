@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.schema.journal.SeenCopies;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a run waits for, and sums up what it has read of the space. */
@@ -34,9 +35,15 @@ public final class Inputs {
   static long hashOfResult(Finding finding) {
     long result = Keys.mix(finding.getAlternative(), finding.getCount());
     for (var pick : finding.getPicksList()) {
-      result = Keys.mix(Keys.mix(result, Keys.hash(pick.getTuple())), pick.getCopies());
+      result = Keys.mix(Keys.mix(result, hashOf(pick)), pick.getCopies());
     }
     return result;
+  }
+
+  /** Only a pick of every key has a key. */
+  static long hashOf(SeenCopies pick) {
+    long tuple = Keys.hash(pick.getTuple());
+    return pick.getKey().isEmpty() ? tuple : Keys.mix(tuple, Keys.hash(pick.getKeyBytes()));
   }
 
   /** Returns a hash of the match and its result. */

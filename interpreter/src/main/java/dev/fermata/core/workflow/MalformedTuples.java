@@ -69,7 +69,7 @@ public final class MalformedTuples {
                 .formatted(
                     branch.location(),
                     channel.name(),
-                    channel.key(),
+                    matching.form() == Wait.Form.KEYED ? floor.getKey() : channel.key(),
                     Stop.clip(mismatch.describe(record), MAX_PROBLEM_CHARS),
                     record,
                     floor.getTuple().toStringUtf8()));

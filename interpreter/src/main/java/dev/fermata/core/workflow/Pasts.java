@@ -61,7 +61,7 @@ final class Pasts {
     boolean givesTuples =
         matching.form() != Wait.Form.COUNT && matching.form() != Wait.Form.WHETHER;
     for (var pick : givesTuples ? finding.getPicksList() : List.<SeenCopies>of()) {
-      long tuple = Keys.hash(pick.getTuple());
+      long tuple = Inputs.hashOf(pick);
       result = Keys.mix(Keys.mix(result + pick.getWant(), tuple), pick.getCopies());
     }
     branch.past = branch.past.with(result);

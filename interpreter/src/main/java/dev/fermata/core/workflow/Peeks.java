@@ -6,14 +6,10 @@ import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Event;
-import dev.fermata.core.schema.journal.Finding;
-import dev.fermata.core.schema.journal.SeenCopies;
-import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.matching.Dates;
 import dev.fermata.core.workflow.matching.OwnChannels;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +100,7 @@ final class Peeks {
     }
     var tuple = seen.getPeeked();
     if (recorded == null) {
-      interpreter.conversation().guard().data.notePeek(peek, tuple);
+      interpreter.conversation().guard().data.notePeek(new Sighting(peek, tuple));
     }
     journal.record(branch, peek, seen.build());
     // A replay makes the memo too, since a migration can change its key.
@@ -113,10 +109,7 @@ final class Peeks {
     calls.checkBudget(branch);
     calls.checkAnswerBytes(branch);
     branch.past = branch.past.with(Keys.hash(tuple));
-    return new Reply.Value(
-        tuple.isEmpty()
-            ? Optional.empty()
-            : Optional.of(Decoder.TUPLE.decode(tuple, peek.asked().pattern().channel().type())));
+    return new Reply.Value(new Sighting(peek, tuple).value());
   }
 
   /** What an earlier run saw here, unless a migration has changed the record so it does not fit. */
@@ -126,27 +119,35 @@ final class Peeks {
   }
 
   private boolean fits(Wait.Peeking peek, ByteString tuple) {
-    return tuple.isEmpty() || interpreter.malformed().fits(peek.asked().pattern().channel(), tuple);
+    return new Sighting(peek, tuple).fits(interpreter.malformed());
   }
 
-  /** Reads the oldest committed tuple that matches, if there is one, and dates it. */
+  /**
+   * Reads the oldest committed tuple that matches, if there is one, and dates it. A peek at every
+   * key reads as a read-only workflow would, in a new snapshot.
+   */
   private void read(Branch branch, Wait.Peeking peek, Event.Builder seen) throws PageWanted {
     if (reading == null) {
-      reading = new OwnChannels(interpreter.start().getWorkflow(), false);
+      reading = new OwnChannels(interpreter.start().getWorkflow(), peek.isOfEveryKey());
       reading.pageCache().readLinearizably(true);
     }
     var match = peek.asMatch();
     interpreter.conversation().guard().admitLook(branch, match);
     var fit = new RecordFit(match, interpreter.malformed(), interpreter.program().hash());
     var finding = reading.match(match.wants(), fit);
-    var dates = reading.pageCache().datesOf(match.wants(), finding, _ -> true);
+    var dates =
+        peek.isOfEveryKey()
+            ? reading.pageCache().everyKey().datesOfPicks()
+            : reading.pageCache().datesOf(match.wants(), finding, _ -> true);
     reading = null;
     MalformedTuples.requireNoneLeftOut(branch, match, finding);
-    if (finding.getPicksCount() > 0) {
-      seen.setPeeked(finding.getPicks(0).getTuple());
-    }
-    if (interpreter.conversation().mayHoldAReply(match, finding)) {
-      seen.setReplyTo(interpreter.conversation().admit(branch, match, finding, dates));
+    var sighting = Sighting.of(peek, finding);
+    Budget.PEEK_BYTES.check(sighting.stored().size(), branch);
+    seen.setPeeked(sighting.stored());
+    var look = sighting.asLook();
+    if (interpreter.conversation().mayHoldAReply(look.match(), look.finding())) {
+      seen.setReplyTo(
+          interpreter.conversation().admit(branch, look.match(), look.finding(), dates));
       // What is data for this retry may be a reply for one that goes further back.
       if (seen.getReplyTo() > 0 || interpreter.conversation().guard().followsARetriedSaying()) {
         calls.updateMemo(keyOfTheDate(peek), Dates.latest(dates).toByteString());
@@ -161,8 +162,8 @@ final class Peeks {
       return 0;
     }
     var dates = List.of(Dates.at(Stored.parse(Position.parser(), date.getBody().toByteArray())));
-    var finding = Finding.newBuilder().addPicks(SeenCopies.newBuilder().setTuple(tuple)).build();
-    return interpreter.conversation().admit(branch, peek.asMatch(), finding, dates);
+    var look = new Sighting(peek, tuple).asLook();
+    return interpreter.conversation().admit(branch, look.match(), look.finding(), dates);
   }
 
   /** The memo that says when a peeked reply was put. */

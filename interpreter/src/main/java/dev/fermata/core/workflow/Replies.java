@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.CallFailed;
 import dev.fermata.api.Copies;
+import dev.fermata.api.Keyed;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Match;
 import dev.fermata.api.Matched;
@@ -97,12 +98,22 @@ public final class Replies {
       case COPIES ->
           part(matching.asked().getFirst(), 0, withinLimit(matching, finding), mail).found();
       case RESERVED -> reserved(part(matching.asked().getFirst(), 0, finding, mail), finding);
+      case KEYED -> keyed(matching.asked().getFirst(), finding);
       case WHETHER -> matched;
       case COUNT -> finding.getCount();
       case MATCHED -> matched(matching, finding, mail);
       case OPTIONAL_MATCHED ->
           matched ? Optional.of(matched(matching, finding, mail)) : Optional.empty();
     };
+  }
+
+  static <T extends Record> List<Keyed<T>> keyed(Match.Want<T> want, Finding finding) {
+    var type = want.pattern().channel().type();
+    return finding.getPicksList().stream()
+        .map(
+            it ->
+                new Keyed<>(it.getKey(), Decoder.TUPLE.decode(it.getTuple(), type), it.getCopies()))
+        .toList();
   }
 
   /** An ordered read may have had to pick more tuples than the program has asked for. */

@@ -1,6 +1,7 @@
 package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.api.EveryKey;
 import dev.fermata.api.Is;
 import dev.fermata.api.Match;
 import dev.fermata.api.Ordered;
@@ -54,9 +55,6 @@ final class Requests {
   }
 
   static Want first(Ordered<?> tuples, int limit, ChannelId channel) {
-    if (limit < 1) {
-      throw new IllegalArgumentException("The limit must be at least 1, but is " + limit + ".");
-    }
     var asked = tuples.pattern();
     var literal = literal(asked, channel);
     var asWritten =
@@ -65,8 +63,33 @@ final class Requests {
             .setSort(Sort.newBuilder().setDescending(tuples.isDescending()));
     var sort = Conditions.sort(asked.channel(), tuples.field(), tuples.isDescending());
     var written = literal.toBuilder().addConditions(asWritten).build();
-    return new Want(1, Want.Verb.READ_FIRST, written, asked.channel().shared(), limit)
+    return new Want(1, Want.Verb.READ_FIRST, written, asked.channel().shared(), rows(limit))
         .translated(typed(asked, literal).toBuilder().addConditions(sort).build());
+  }
+
+  static Want firstOfEveryKey(EveryKey<?> tuples, int limit, ChannelId channel) {
+    var verb = Want.Verb.READ_EVERY_KEY;
+    var asked = tuples.pattern();
+    if (!asked.channel().shared() || asked instanceof dev.fermata.api.Pattern.Exactly) {
+      throw new IllegalArgumentException("Get a query of every key from Channels.everyKey().");
+    }
+    var literal = literal(asked, channel);
+    var inOneKey =
+        tuples
+            .order()
+            .map(field -> first(new Ordered<>(asked, field, tuples.isDescending()), limit, channel))
+            .orElseGet(
+                () ->
+                    new Want(1, verb, literal, true, rows(limit))
+                        .translated(typed(asked, literal)));
+    return new Want(1, verb, inOneKey.pattern(), true, limit, 31 * inOneKey.digest());
+  }
+
+  private static int rows(int limit) {
+    if (limit < 1) {
+      throw new IllegalArgumentException("The limit must be at least 1, but is " + limit + ".");
+    }
+    return limit;
   }
 
   /** Rounds up, so that only a time that is not positive becomes 0. */

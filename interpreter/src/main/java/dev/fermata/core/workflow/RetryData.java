@@ -1,6 +1,5 @@
 package dev.fermata.core.workflow;
 
-import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Doubt;
 import dev.fermata.core.schema.Pattern;
@@ -77,12 +76,12 @@ record RetryData(Interpreter interpreter, ConversationState.Builder state) {
   }
 
   /** A peek leaves no claim, but the run may go on to pin what it has been allowed to see. */
-  void notePeek(Wait.Peeking peek, ByteString tuple) {
-    if (tuple.isEmpty() || !state.hasDoubt() || !isOnData(peek.asMatch())) {
+  void notePeek(Sighting seen) {
+    if (seen.stored().isEmpty() || !state.hasDoubt() || !isOnData(seen.peek().asMatch())) {
       return;
     }
-    long hash = Keys.hash(Patterns.exactly(peek.want().channel(), tuple).toByteString());
-    var peeked = union(List.of(hash), doubt().getPeekedList());
+    var hashes = seen.tuples().stream().map(it -> Keys.hash(it.toByteString())).toList();
+    var peeked = union(hashes, doubt().getPeekedList());
     var latest = peeked.subList(0, Math.min(peeked.size(), Conversation.REMEMBERED));
     state.getDoubtBuilder().clearPeeked().addAllPeeked(latest);
   }

@@ -3,9 +3,11 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Copies;
+import dev.fermata.api.EveryKey;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
 import dev.fermata.api.Forks;
+import dev.fermata.api.Keyed;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Match;
 import dev.fermata.api.Matched;
@@ -186,6 +188,30 @@ record RunningFlow(Interpreter interpreter) implements Flow {
     var wants = List.of(Requests.first(tuples, limit, id));
     return interpreter.suspend(
         new Wait.Matching(wants, List.of(tuples.pattern().read()), Form.COPIES, false, null));
+  }
+
+  @Override
+  public <T extends Record> List<Keyed<T>> readFirst(EveryKey<T> tuples, int limit) {
+    if (!interpreter.channels().isReadOnly()) {
+      throw new IllegalStateException(
+          "Only a read-only workflow can read every key. Use peekFirst, and then read or take what"
+              + " it has found at that key.");
+    }
+    var wants = List.of(wantOfEveryKey(tuples, limit));
+    return interpreter.suspend(
+        new Wait.Matching(wants, List.of(tuples.pattern().read()), Form.KEYED, false, null));
+  }
+
+  @Override
+  public <T extends Record> List<Keyed<T>> peekFirst(EveryKey<T> tuples, int limit) {
+    var want = wantOfEveryKey(tuples, limit);
+    var key = interpreter.nextKey("peek at first " + limit, want.pattern().toByteString());
+    return interpreter.suspend(new Wait.Peeking(want, tuples.pattern().read(), Keys.ofPeek(key)));
+  }
+
+  private Want wantOfEveryKey(EveryKey<?> tuples, int limit) {
+    var id = interpreter.recentChannels().idOf(tuples.pattern().channel());
+    return Requests.firstOfEveryKey(tuples, limit, id);
   }
 
   @Override

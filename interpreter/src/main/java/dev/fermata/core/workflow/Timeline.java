@@ -223,7 +223,11 @@ final class Timeline {
     if (branch.waitingFor instanceof Wait.Peeking peek) {
       noteLook(peek.asMatch());
       misses.noteResult(event, branch, peek.asMatch(), next.getPeeked().isEmpty());
-      repliesByReading.merge(peek.want().channel(), next.getReplyTo(), Math::max);
+      if (peek.isOfEveryKey()) {
+        lastPostOrTuple = Math.max(lastPostOrTuple, next.getReplyTo());
+      } else {
+        repliesByReading.merge(peek.want().channel(), next.getReplyTo(), Math::max);
+      }
     }
   }
 

@@ -23,7 +23,8 @@ public sealed interface Wait {
     COUNT,
     MATCHED,
     OPTIONAL_MATCHED,
-    RESERVED
+    RESERVED,
+    KEYED
   }
 
   /**
@@ -70,7 +71,9 @@ public sealed interface Wait {
 
     /** Its channel, if it is a plain read of one. Otherwise null. */
     @Nullable ChannelId onlyRead() {
-      return wants.size() == 1 && !wants.getFirst().takes() ? wants.getFirst().channel() : null;
+      return wants.size() == 1 && !wants.getFirst().takes() && form != Form.KEYED
+          ? wants.getFirst().channel()
+          : null;
     }
 
     boolean hasMailbox() {
@@ -105,7 +108,12 @@ public sealed interface Wait {
   record Peeking(Want want, Match.Want<?> asked, ByteString memo) implements Wait {
     /** The match that reads what this peek sees. */
     Matching asMatch() {
-      return new Matching(List.of(want), List.of(asked), Form.OPTIONAL_TUPLE, false, null);
+      var form = isOfEveryKey() ? Form.KEYED : Form.OPTIONAL_TUPLE;
+      return new Matching(List.of(want), List.of(asked), form, false, null);
+    }
+
+    boolean isOfEveryKey() {
+      return want.verb() == Want.Verb.READ_EVERY_KEY;
     }
   }
 

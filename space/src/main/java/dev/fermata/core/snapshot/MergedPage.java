@@ -1,7 +1,5 @@
 package dev.fermata.core.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Page;
 import dev.fermata.core.schema.Read;
@@ -20,8 +18,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of an ordered query of every key, as if all shards were one. Each shard is asked
- * for a share of the page, and those that may have more of it are asked once more.
+ * Reads one page of a query of every key, as if all shards were one. Each shard is asked for a
+ * share of the page, and those that may have more of it are asked once more.
  *
  * <p>The cursor is a row, which means the same on every shard. So after a split the page just
  * begins again.
@@ -37,7 +35,6 @@ final class MergedPage {
   private final LongSupplier timeoutMillis;
   private final Consumer<Page> then;
   private final Runnable again;
-  private final Ordering ordering;
   private final int count;
   private final NavigableMap<RowId, Row> rows = new TreeMap<>();
 
@@ -67,7 +64,6 @@ final class MergedPage {
     this.timeoutMillis = timeoutMillis;
     this.then = then;
     this.again = again;
-    this.ordering = requireNonNull(Ordering.of(read.getQuery().getPattern()));
     this.count = shards.count();
     this.leftAtLastAnswer = timeoutMillis.getAsLong();
   }
@@ -131,7 +127,7 @@ final class MergedPage {
   }
 
   private void keep(Row row) {
-    var id = ordering.rowOf(row.getKeyBytes(), row.getTuple());
+    var id = Ordering.rowIn(read.getQuery().getPattern(), row.getKeyBytes(), row.getTuple());
     if (cut != null && !id.isBefore(cut)) {
       return;
     }

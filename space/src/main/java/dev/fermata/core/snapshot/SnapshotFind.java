@@ -11,7 +11,7 @@ import dev.fermata.core.schema.SpaceRequest;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Serves one {@code Find} of a read-only workflow, at the position of its snapshot. */
+/** Serves one {@code Find} of a read-only workflow or a peek, at the position of its snapshot. */
 final class SnapshotFind {
 
   private final ShardRequests shards;
@@ -41,21 +41,38 @@ final class SnapshotFind {
       return;
     }
     long copies = find.getCopies() == 0 ? Snapshots.MAX_ROWS : find.getCopies();
+    var query = Query.newBuilder().setPattern(find.getPattern());
     var read =
         Read.newBuilder()
             .setPosition(position)
             .setUsesArchive(true)
-            .setQuery(Query.newBuilder().setPattern(find.getPattern()))
+            .setQuery(query.setEveryKey(find.getEveryKey()).setShowsDates(find.getPeek()))
             .setCountOnly(find.getCountOnly())
             .setChangedOnly(find.getChangedOnly())
             .setLimit(Math.clamp(copies, 1, Snapshots.MAX_ROWS))
             .setAfter(find.getAfter());
+    if (find.getEveryKey()) {
+      merge(read.build(), position);
+      return;
+    }
     shards.ask(
         shards.of(find.getPattern()),
         SpaceRequest.newBuilder().setRead(read),
         loop.timings().request().oldSnapshotMillis,
         response -> onPage(response.getPage(), position),
         () -> ask(position));
+  }
+
+  /** A workflow waits for as long as it takes, so the merge never runs out of time. */
+  private void merge(Read read, Position position) {
+    Runnable again =
+        () -> {
+          shards.cancelAll();
+          ask(position);
+        };
+    long timeoutMillis = loop.timings().request().oldSnapshotMillis;
+    new MergedPage(shards, read, () -> timeoutMillis, page -> onPage(page, position), again)
+        .start();
   }
 
   void cancel() {
@@ -67,6 +84,7 @@ final class SnapshotFind {
     if (page.getOverloaded()) {
       loop.after(loop.timings().shard().overloadPauseMillis, () -> ask(position));
     } else if (page.getExpired()) {
+      shards.cancelAll();
       then.accept(Optional.empty());
     } else {
       var found = Found.newBuilder().addAllRows(page.getRowsList()).setNext(page.getNext());

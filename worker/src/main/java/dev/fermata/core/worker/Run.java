@@ -345,7 +345,11 @@ final class Run {
     var find = finds.getFirst();
     if (find.hasSnapshot()) {
       permit.release(); // An old snapshot may take long to read.
-      Runnable tooOld = () -> verify(execution, () -> stops.giveUp(Endings.SNAPSHOT_TOO_OLD));
+      // Nothing depends on a peek's snapshot yet, so a replay may take a new one.
+      Runnable tooOld =
+          find.getPeek()
+              ? this::drop
+              : () -> verify(execution, () -> stops.giveUp(Endings.SNAPSHOT_TOO_OLD));
       cancelRequest =
           worker.snapshots.find(
               find, then(found -> found.ifPresentOrElse(it -> give(execution, it), tooOld)));

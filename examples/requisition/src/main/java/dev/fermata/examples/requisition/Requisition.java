@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Keyed;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Message;
 import dev.fermata.api.Operation;
@@ -132,6 +133,13 @@ public final class Requisition {
   public static List<Order> dearest(Flow flow, Requester requester) {
     var byCost = ISSUED.at(requester.name()).descending("total.cents");
     return flow.readFirst(byCost, DEAREST).stream().map(Copies::tuple).toList();
+  }
+
+  /** Finds the order of a parcel, whoever has asked for it. */
+  @Workflow(readOnly = true)
+  public static List<Order> traced(Flow flow, Receipt parcel) {
+    var byParcel = ISSUED.everyKey().where(Order::parcel, parcel.ref());
+    return flow.readFirst(byParcel, 1).stream().map(Keyed::tuple).toList();
   }
 
   /** One branch hears both mailboxes, so an amendment is either before an approval or after it. */

@@ -86,6 +86,18 @@ class RequisitionTest {
   }
 
   @Test
+  void anOrderIsFoundByItsParcel() {
+    for (var name : List.of("ann", "bob", "cy")) {
+      var order = new Order("of-" + name, "desk", new Total(1, 70), List.of(), "p-" + name);
+      cluster.put(Requisition.ISSUED.at(name), order);
+    }
+
+    assertThat(cluster.start("traced", new Requisition.Receipt("p-bob")).resultJson())
+        .contains("of-bob")
+        .doesNotContain("of-ann", "of-cy");
+  }
+
+  @Test
   void anAmendmentCountsUntilTheLastApproval() {
     approve("dana");
     assertThat(run.send(AMEND, "1", new Amendment(3)).reply()).isEqualTo(new Total(3, 300));

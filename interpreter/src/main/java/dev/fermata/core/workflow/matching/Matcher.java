@@ -49,6 +49,7 @@ final class Matcher {
       case EXISTS -> exists(first);
       case TAKE_ALL, READ_ALL -> pickAll();
       case READ_FIRST -> pickFirst(first);
+      case READ_EVERY_KEY -> pageCache.everyKey().pickFirst(first, fit, finding);
       case TAKE, READ -> chooseFree();
     }
     return finding.build();

@@ -1,5 +1,7 @@
 package dev.fermata.core.workflow.matching;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Find;
@@ -121,6 +123,7 @@ public final class PageCache {
   /** The patterns whose cursors began with a linearizable read. */
   private final Set<Pattern> linearizable = new HashSet<>(0);
 
+  private @Nullable EveryKeyPages everyKey;
   private boolean readsLinearizably;
   private long bytes;
   private boolean allowsGuesses = true;
@@ -277,6 +280,7 @@ public final class PageCache {
     linearizable.clear();
     cursorsOfFree.clear();
     censuses.clear();
+    everyKey = null;
     reserved.clear();
     pagesAt = snapshot;
     bytes = 0;
@@ -285,6 +289,13 @@ public final class PageCache {
 
   void matchEnded() {
     holdsEarlierPages = bytes > 0;
+  }
+
+  /** No claim can cover every key, so only a snapshot is read in that way. */
+  public EveryKeyPages everyKey() {
+    invariant(readOnly, "every key is read without a snapshot");
+    everyKey = everyKey == null ? new EveryKeyPages(this) : everyKey;
+    return everyKey;
   }
 
   /** Runs a census to its end. The next {@link #count} is of the tuples that it has covered. */
@@ -563,7 +574,7 @@ public final class PageCache {
         .setNeedsDates(needsDates);
   }
 
-  private PageWanted ask(Find find, Consumer<Found> then) {
+  PageWanted ask(Find find, Consumer<Found> then) {
     if (isFull()) {
       if (!holdsEarlierPages) {
         throw new IllegalArgumentException(

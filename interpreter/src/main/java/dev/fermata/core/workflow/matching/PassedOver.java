@@ -35,6 +35,9 @@ public final class PassedOver {
    * tuple that it never fetched, or no longer of one that it picked.
    */
   public static boolean mustLookAgain(Finding finding, List<Want> wants, Fit fit) {
+    if (wants.getFirst().verb() == Want.Verb.READ_EVERY_KEY && fit.filterOf(0) != null) {
+      return true; // Its finding does not say which tuples the old constructor has refused.
+    }
     if (wants.getFirst().verb() == Want.Verb.READ_FIRST
         && !new FirstTuples(wants.getFirst()).explains(finding, fit.filterOf(0))) {
       return true;

@@ -30,7 +30,9 @@ public record Want(
     /** A count of which it matters only whether it is zero. */
     EXISTS,
     /** A read of the first tuples of an ordered pattern. Its copies are a number of tuples. */
-    READ_FIRST
+    READ_FIRST,
+    /** The same under every key of the channel's name, in a snapshot. It need have no order. */
+    READ_EVERY_KEY
   }
 
   public static @Nullable Want firstShared(List<Want> wants) {

@@ -33,7 +33,7 @@ public final class FirstStep {
       if (pause instanceof Pause.Returned(var _, var deltas)) {
         deltas.forEach(delta -> keys.add(delta.getChannel().getKey()));
       }
-      if (!(pause instanceof Pause.Reading reading)) {
+      if (!(pause instanceof Pause.Reading reading) || reading.find().getEveryKey()) {
         return keys;
       }
       var find = reading.find();

@@ -16,7 +16,6 @@ import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.SerialOrder;
-import dev.fermata.core.tuple.TupleName;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -170,7 +169,7 @@ final class PageBuilder {
   }
 
   private RowId rowOf(ByteString key, ByteString tuple) {
-    return ordering == null ? new RowId(key, TupleName.ofTuple(tuple)) : ordering.rowOf(key, tuple);
+    return Ordering.rowIn(query.getPattern(), key, tuple);
   }
 
   /** Adds the present copies of the tuples in the undo set, and of no others. */
@@ -271,7 +270,25 @@ final class PageBuilder {
       var channel = read.getQuery().getPattern().getChannel().toBuilder().setKey(row.getKey());
       row.setReserved(space.tickets.ofOthers(channel.build(), "").applyAsLong(copies.tuple()));
     }
+    if (query.getShowsDates()) {
+      addDates(row);
+    }
     page.addRows(row.setCount(copies.count()));
     return true;
+  }
+
+  /** The stored dates hold for the snapshot, unless the tuple has been put since or is gone. */
+  private void addDates(Row.Builder row) {
+    var channel = query.getPattern().getChannel().toBuilder().setKey(row.getKey()).build();
+    row.setLastPut(read.getPosition());
+    Predicate<StoredTuple> date =
+        it -> {
+          var last = SerialOrder.later(it.getFirstPut(), it.getLastPut());
+          if (!SerialOrder.isBefore(read.getPosition(), last)) {
+            row.setFirstPut(it.getFirstPut()).setLastPut(last);
+          }
+          return false;
+        };
+    var _ = space.channels.oldestFirst(Patterns.exactly(channel, row.getTuple()), 0, slice(), date);
   }
 }

@@ -57,6 +57,8 @@ public final class AuctionLoad {
   private static final int GRADES = 3;
   private static final int POLL_MILLIS = 500;
   private static final String LARGE_LOT = "hall";
+  private static final String AWARD = "award";
+  private static final String GLANCE = "glance";
   private static final String EXPIRY = "lapsed-bids";
   private static final ByteString PROGRAM = Program.pack(List.of(Auctions.class));
 
@@ -69,6 +71,7 @@ public final class AuctionLoad {
   private final BidHistory history = new BidHistory();
   private final List<Answer> answers = new ArrayList<>();
   private final List<String> started = new ArrayList<>();
+  private @Nullable Answer glance;
   private int bids;
 
   public AuctionLoad(SimulatedCluster fleet, Clients clients) {
@@ -106,7 +109,14 @@ public final class AuctionLoad {
       var id = namespace.stored("auction-" + i);
       started.add(id);
       clients.later(
-          id, random.between(0, millis), () -> run(id, random.chance(0.6), search(false)));
+          id,
+          random.between(0, millis),
+          () -> run(id, random.chance(0.6) ? AWARD : "rank", search(false)));
+    }
+    for (var type : List.of("rankAll", GLANCE)) {
+      var id = namespace.stored(type);
+      started.add(id);
+      clients.later(id, random.between(0, millis), () -> run(id, type, search(true)));
     }
     clients.later("an expiry", random.between(0, millis), this::defineExpiry);
   }
@@ -196,8 +206,8 @@ public final class AuctionLoad {
                 then.accept(new Answer(search, position, rows, most, !isLookUp, false)));
   }
 
-  private void run(String id, boolean awards, Search search) {
-    var type = namespace.stored(awards ? "award" : "rank");
+  private void run(String id, String name, Search search) {
+    var type = namespace.stored(name);
     var input = LargeChannel.canonical(search);
     clients.<Status>expectSuccess(
         id,
@@ -205,13 +215,18 @@ public final class AuctionLoad {
         status -> {
           var ending = status.getEnding();
           if (!status.hasEnding()) {
-            clients.later(id, POLL_MILLIS, () -> run(id, awards, search));
+            clients.later(id, POLL_MILLIS, () -> run(id, name, search));
           } else if (!ending.getCommitted()) {
             fail(id + " ended as " + ending);
           } else {
             var rows = rowsOf(search.lot(), Json.parse(ending.getResult()));
-            answers.add(
-                new Answer(search, ending.getPosition(), rows, search.limit(), true, awards));
+            var position = ending.getPosition();
+            var answer =
+                new Answer(search, position, rows, search.limit(), true, name.equals(AWARD));
+            answers.add(answer);
+            if (name.equals(GLANCE)) {
+              glance = answer;
+            }
           }
         });
   }
@@ -220,7 +235,8 @@ public final class AuctionLoad {
     var rows = new ArrayList<Map.Entry<Placed, Long>>();
     for (var copies : ((Json.Items) requireNonNull(shortlist.at(List.of("bids")))).items()) {
       var bid = BidHistory.bidOf(requireNonNull(copies.at(List.of("tuple"))));
-      rows.add(Map.entry(new Placed(lot, bid), (long) BidHistory.numberOf(copies, "count")));
+      var key = copies.at(List.of("key")) instanceof Json.Text(var text) ? text : lot;
+      rows.add(Map.entry(new Placed(key, bid), (long) BidHistory.numberOf(copies, "count")));
     }
     return rows;
   }
@@ -248,7 +264,13 @@ public final class AuctionLoad {
           if (answers.stream().anyMatch(it -> SerialOrder.isBefore(page.next(), it.position()))) {
             readChanges(page.next());
           } else {
-            answers.forEach(answer -> history.problemWith(answer).ifPresent(this::fail));
+            for (var answer : answers) {
+              var problem =
+                  answer.equals(glance)
+                      ? history.problemWithPeek(answer)
+                      : history.problemWith(answer);
+              problem.ifPresent(this::fail);
+            }
             world.reach(CoveragePoint.ORDERED_READS_JUDGED);
           }
         });

@@ -61,10 +61,24 @@ final class BidHistory {
     commits.addAll(more);
   }
 
+  /** A peek must be right just before some commit, which is its own at the latest. */
+  Optional<String> problemWithPeek(Answer answer) {
+    boolean wasRight =
+        commits.stream()
+            .map(AppliedCommit::getPosition)
+            .filter(position -> SerialOrder.isBefore(position, answer.position))
+            .anyMatch(position -> problemAt(position, answer).isEmpty());
+    return wasRight ? Optional.empty() : problemWith(answer);
+  }
+
   Optional<String> problemWith(Answer answer) {
+    return problemAt(answer.position, answer);
+  }
+
+  private Optional<String> problemAt(Position position, Answer answer) {
     var counts = new HashMap<Placed, Long>();
     commits.stream()
-        .filter(commit -> SerialOrder.isBefore(commit.getPosition(), answer.position))
+        .filter(commit -> SerialOrder.isBefore(commit.getPosition(), position))
         .flatMap(commit -> commit.getDeltasList().stream())
         .forEach(
             it ->

@@ -2,8 +2,10 @@ package dev.fermata.verification.simulation.programs;
 
 import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
+import dev.fermata.api.EveryKey;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Is;
+import dev.fermata.api.Keyed;
 import dev.fermata.api.Workflow;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +32,8 @@ public final class Auctions {
 
   public record Shortlist(List<Copies<Bid>> bids) {}
 
+  public record Survey(List<Keyed<Bid>> bids) {}
+
   public static final String CHANNEL = "bids";
   private static final Channels<Bid> BIDS = Channels.named(CHANNEL, Bid.class).asStock();
 
@@ -54,6 +58,29 @@ public final class Auctions {
     var _ = flow.tryRead(BIDS.at(search.lot()));
     flow.sleep(Duration.ofMillis(search.waitMillis()));
     return first(flow, search);
+  }
+
+  /** Like {@link #rank}, for all lots. */
+  @Workflow(readOnly = true)
+  public static Survey rankAll(Flow flow, Search search) {
+    var _ = flow.readFirst(BIDS.everyKey().where(Bid::grade, 0), 1);
+    flow.sleep(Duration.ofMillis(search.waitMillis()));
+    return new Survey(flow.readFirst(inAllLots(search), search.limit()));
+  }
+
+  /** Its peek is of some position before its commit. */
+  @Workflow
+  public static Survey glance(Flow flow, Search search) {
+    var bids = flow.peekFirst(inAllLots(search), search.limit());
+    flow.put(BIDS.at("glances"), search.own());
+    flow.sleep(Duration.ofMillis(search.waitMillis()));
+    return new Survey(bids);
+  }
+
+  private static EveryKey<Bid> inAllLots(Search search) {
+    var bids = BIDS.everyKey().where(Bid::price, Is.atLeast(search.leastPrice()));
+    var graded = search.grade() < 0 ? bids : bids.where(Bid::grade, search.grade());
+    return search.descends() ? graded.descending(Bid::price) : graded.ascending(Bid::price);
   }
 
   private static Shortlist first(Flow flow, Search search) {
