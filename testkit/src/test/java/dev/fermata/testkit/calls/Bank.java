@@ -3,27 +3,17 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.port.CallTransport;
-import dev.fermata.core.sandbox.Isolation;
-import dev.fermata.core.schema.BackupRequest;
-import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.Browse;
-import dev.fermata.core.schema.Fetch;
-import dev.fermata.core.schema.Origin;
-import dev.fermata.core.schema.Piece;
-import dev.fermata.core.schema.Seal;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.view.Stamps;
 import dev.fermata.core.workflow.Program;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** A cluster that runs {@link Banking}, and a bank that responds as it is told. */
 final class Bank {
@@ -46,33 +36,13 @@ final class Bank {
     respond(200);
   }
 
-  private Bank(Origin origin) {
-    cluster = new ScriptedCluster(SHARDS, Budgets.DEFAULT, Isolation.NONE, origin);
-    respond(200);
+  private Bank(ScriptedCluster restored) {
+    cluster = restored;
   }
 
   /** Takes a backup, and restores it into a new cluster after this long. */
   Bank restoredAfter(Duration time, boolean lastState) {
-    var images = IntStream.range(0, SHARDS).mapToObj(shard -> step(on(shard).setOpen(1))).toList();
-    var manifest = step(on(0).setDescribe(true)).getManifest();
-    var pieces = new ArrayList<Piece>();
-    for (int shard = 0; shard < SHARDS; shard++) {
-      var image = images.get(shard);
-      var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
-      step(on(shard).setSeal(seal.setImage(image.getImage())));
-      for (int number = 0; number == 0 || !pieces.getLast().getLast(); number++) {
-        var fetch = Fetch.newBuilder().setImage(image.getImage()).setNumber(number);
-        pieces.add(step(on(shard).setNode(image.getNode()).setFetch(fetch)).getPiece());
-      }
-    }
-    var restored = new Bank(manifest.getOrigin());
-    restored.cluster.scheduler.leap(cluster.scheduler.millis() + time.toMillis());
-    for (var piece : pieces) {
-      restored.step(on(piece.getShard()).setLoad(piece.toBuilder().setLastState(lastState)));
-    }
-    restored.step(on(0).setFinish(manifest));
-    restored.cluster.pass(Duration.ofSeconds(1));
-    return restored;
+    return new Bank(Backups.restore(cluster, time, lastState, it -> it.service = _ -> result(200)));
   }
 
   void define(String trigger, String spec) {
@@ -108,14 +78,6 @@ final class Bank {
 
   private static ByteString json(String text) {
     return ByteString.copyFromUtf8(text.replace('\'', '"'));
-  }
-
-  private static BackupRequest.Builder on(int shard) {
-    return BackupRequest.newBuilder().setShard(shard);
-  }
-
-  private BackupResponse step(BackupRequest.Builder step) {
-    return cluster.done(then -> cluster.lane().admin().backup(step.build(), then));
   }
 
   /** The next requests get these statuses in turn, and all later ones get the last. */

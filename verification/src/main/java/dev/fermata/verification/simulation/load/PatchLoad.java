@@ -26,6 +26,7 @@ import dev.fermata.verification.simulation.world.CoveragePoint;
 import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class PatchLoad {
     int edition = 1;
 
     boolean mayBeMigrated;
+    final List<Letter> sinceRestore = new ArrayList<>();
 
     /** By place, that edition when its letter first came. */
     final Map<String, Integer> editions = new HashMap<>();
@@ -120,10 +122,7 @@ public final class PatchLoad {
     if (!takesPart) {
       return;
     }
-    for (var id : writers.keySet()) {
-      restored.<Status>retryUntilKnown(
-          id, (lane, then) -> lane.clientService().cancel(id, then), _ -> {});
-    }
+    writers.forEach((id, writer) -> followAfterRestore(restored, id, writer));
     restored.<Boolean>expectSuccess(
         "the ramp",
         (lane, then) -> {
@@ -137,9 +136,44 @@ public final class PatchLoad {
         hasRamp -> require(hasRamp, "the restore has lost its ramp"));
   }
 
+  /**
+   * The old cluster may have sent other words after its backup, so a workflow that goes on is
+   * judged by what the restored one sends.
+   */
+  private void followAfterRestore(Clients restored, String id, Writer writer) {
+    restored.<Status>retryUntilKnown(
+        id,
+        (lane, then) -> lane.clientService().status(id, POLL_MILLIS, then),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Done<Status>(var status))) {
+            return; // It was started after the backup.
+          } else if (!status.hasEnding()) {
+            resumeIfPaused(restored, status);
+            restored.later(id, 1, () -> followAfterRestore(restored, id, writer));
+            return;
+          }
+          require(status.getEnding().getCommitted(), id + " ended as " + status.getEnding());
+          var sent = Json.parse(status.getEnding().getResult().toStringUtf8(), Letters.Sent.class);
+          require(
+              sent.letters().containsAll(writer.sinceRestore),
+              "%s committed %s, and has sent %s".formatted(id, sent, writer.sinceRestore));
+        });
+  }
+
+  private void resumeIfPaused(Clients at, Status status) {
+    var id = status.getWorkflow();
+    var paused = status.getPaused();
+    require(!paused.getReason().equals("conflict"), id + " was paused: " + paused.getDetail());
+    if (status.hasPaused()) {
+      at.<Status>ask((lane, then) -> lane.clientService().resume(id, then), _ -> {});
+    }
+  }
+
   private CallTransport.Result serve(CallTransport.Post post) {
     var writer = writers.get(namespace.stored(Namespace.localName(post.workflow())));
-    if (writer != null && !isRestored) {
+    if (writer != null && isRestored) {
+      writer.sinceRestore.add(Json.parse(post.body().toStringUtf8(), Letter.class));
+    } else if (writer != null) {
       var letter = Json.parse(post.body().toStringUtf8(), Letter.class);
       var earlier = writer.texts.putIfAbsent(letter.place(), letter.text());
       writer.editions.putIfAbsent(letter.place(), writer.edition);
@@ -171,17 +205,13 @@ public final class PatchLoad {
         id,
         (lane, then) -> lane.clientService().status(id, POLL_MILLIS, then),
         status -> {
-          var reason = status.getPaused().getReason();
-          require(
-              !reason.equals("conflict"), id + " was paused: " + status.getPaused().getDetail());
           if (status.hasEnding()) {
             require(status.getEnding().getCommitted(), id + " ended as " + status.getEnding());
             var result = status.getEnding().getResult().toStringUtf8();
             judge(id, order, writer, Json.parse(result, Letters.Sent.class));
             return;
-          } else if (status.hasPaused()) {
-            clients.<Status>ask((lane, then) -> lane.clientService().resume(id, then), _ -> {});
           }
+          resumeIfPaused(clients, status);
           clients.later(id, 1, () -> follow(id, order, writer));
         });
   }
