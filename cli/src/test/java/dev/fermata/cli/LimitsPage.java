@@ -75,6 +75,7 @@ final class LimitsPage {
                       Budget.CALLS.most(),
                       HALTED),
                   bytes("Answers", Budget.ANSWER_BYTES.most(), HALTED),
+                  bytes("The tuples of one `peekFirst`", Budget.PEEK_BYTES.most(), HALTED),
                   bytes("Requests that are open at once", Budget.UNSENT_BYTES.most(), HALTED),
                   bytes("One request, input or result", Budget.MESSAGE_BYTES.most(), HALTED),
                   bytes(

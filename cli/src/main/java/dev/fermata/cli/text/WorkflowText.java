@@ -59,6 +59,7 @@ public final class WorkflowText {
             "detail",
             "warning",
             "started",
+            "ended",
             "position",
             "worker",
             "program",

@@ -115,7 +115,7 @@ class ApproversAndOperatorsIT {
         .click("Send")
         .shows("approval 1")
         .click("Close");
-    decide("yes", "2").shows("approval 2").click("Close").shows("committed", "Last step");
+    decide("yes", "2").shows("approval 2").click("Close").shows("committed", "Ended");
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.fermata.core.backup.Backups;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.ProgramLoader;
+import dev.fermata.core.program.ProgramSchemas;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.rpc.Groups;
@@ -36,12 +37,11 @@ import dev.fermata.core.view.Stamps;
 import dev.fermata.core.view.Views;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -197,13 +197,14 @@ public final class Admin {
   }
 
   /** Loads the program of each workflow type that a namespace has deployed, by its local name. */
-  public void programs(Namespace namespace, Consumer<Outcome<SortedMap<String, Program>>> then) {
+  public void programs(Namespace namespace, Consumer<Outcome<ProgramSchemas.Programs>> then) {
     if (!hasJoined()) {
       then.accept(new Outcome.Unknown<>(NOT_JOINED));
       return;
     }
-    var hashes = new TreeMap<>(LocalDeploys.in(jobs.router.view(), namespace).getTypesMap());
-    var loaded = new TreeMap<String, Program>();
+    var view = LocalDeploys.in(jobs.router.view(), namespace);
+    var hashes = DeployedPrograms.in(view);
+    var loaded = new HashMap<ByteString, Program>();
     var job =
         jobs.begin(
             jobs.router.timings().request().listTimeoutMillis,
@@ -212,18 +213,18 @@ public final class Admin {
     Runnable endIfComplete =
         () -> {
           if (loaded.size() == hashes.size()) {
-            job.end(new Outcome.Done<>(loaded));
+            job.end(new Outcome.Done<>(ProgramSchemas.Programs.of(view, loaded)));
           }
         };
     endIfComplete.run();
-    hashes.forEach(
-        (type, hash) ->
-            programLoader.load(
-                hash,
-                program -> {
-                  loaded.put(type, program);
-                  endIfComplete.run();
-                }));
+    for (var hash : hashes) {
+      programLoader.load(
+          hash,
+          program -> {
+            loaded.put(hash, program);
+            endIfComplete.run();
+          });
+    }
   }
 
   /** Takes one step of a backup or of a restore. */

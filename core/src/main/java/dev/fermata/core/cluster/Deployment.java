@@ -178,6 +178,9 @@ final class Deployment {
     }
     var conflicts = new ArrayList<>(takeovers.conflicts(view, program));
     conflicts.addAll(recordChanges.conflicts(view, program));
+    if (rampPercent.isPresent()) {
+      conflicts.addAll(recordChanges.conflictsOfRamp(view, program));
+    }
     conflicts.addAll(services.conflicts(view, program.types()));
     if (!conflicts.isEmpty()) {
       job.end(new Outcome.Refused<>(Why.CONFLICT, String.join("\n", conflicts)));

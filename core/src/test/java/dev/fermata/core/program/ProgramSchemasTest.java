@@ -113,7 +113,7 @@ class ProgramSchemasTest {
       var program = Program.load(Program.pack(List.of(owner)));
       program.types().forEach(type -> programs.put(type, program));
     }
-    document = ProgramSchemas.of(programs);
+    document = ProgramSchemas.of(new ProgramSchemas.Programs(programs, new TreeMap<>()));
   }
 
   private String at(String... path) {

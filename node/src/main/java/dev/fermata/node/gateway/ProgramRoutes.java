@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -65,13 +64,13 @@ final class ProgramRoutes {
   }
 
   /** A transaction, or a workflow whose journal is purged, has a program without such methods. */
-  private static SortedMap<String, Program> byType(Program program) {
+  private static ProgramSchemas.Programs byType(Program program) {
     var programs = new TreeMap<String, Program>();
     program.workflowMethods().forEach(method -> programs.put(method.getName(), program));
-    return programs;
+    return new ProgramSchemas.Programs(programs, new TreeMap<>());
   }
 
-  private static ByteString schemas(SortedMap<String, Program> programs) {
+  private static ByteString schemas(ProgramSchemas.Programs programs) {
     return ByteString.copyFromUtf8(JSON.valueToTree(ProgramSchemas.of(programs)).toString());
   }
 

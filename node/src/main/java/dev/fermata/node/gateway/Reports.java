@@ -13,6 +13,7 @@ import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.sandbox.Usage;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Incident;
+import dev.fermata.core.schema.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -38,7 +39,7 @@ final class Reports {
           for (var status : page.workflows()) {
             json.writeStartObject();
             Documents.writeStatus(json, status);
-            writeStarted(json, status.getStartedWallMillis());
+            writeTimes(json, status);
             Documents.writeIfAny(json, "program", Jars.name(status.getProgram()));
             json.writeEndObject();
           }
@@ -69,7 +70,7 @@ final class Reports {
     return Documents.object(
         json -> {
           Documents.writeStatus(json, workflowExport.status());
-          writeStarted(json, workflowExport.status().getStartedWallMillis());
+          writeTimes(json, workflowExport.status());
           json.writeBooleanField("committing", workflowExport.committing());
           Documents.writeRaw(json, "input", start.getInput());
           Documents.writeIfAny(json, "program", Jars.name(start.getProgram()));
@@ -138,7 +139,11 @@ final class Reports {
     RECORDS.writeValue(json, value);
   }
 
-  private static void writeStarted(JsonGenerator json, long wallMillis) throws IOException {
-    json.writeStringField("started", Instant.ofEpochMilli(wallMillis).toString());
+  private static void writeTimes(JsonGenerator json, Status status) throws IOException {
+    var started = Instant.ofEpochMilli(status.getStartedWallMillis());
+    json.writeStringField("started", started.toString());
+    if (status.hasTookMillis()) {
+      json.writeStringField("ended", started.plusMillis(status.getTookMillis()).toString());
+    }
   }
 }

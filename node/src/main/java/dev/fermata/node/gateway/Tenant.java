@@ -18,6 +18,7 @@ import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
 import dev.fermata.core.program.LocalDeploys;
+import dev.fermata.core.program.ProgramSchemas;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Browse;
@@ -45,7 +46,6 @@ import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -231,7 +231,7 @@ final class Tenant {
     backend.admin.deploy(namespace, jar, services, replaced, rampPercent, stamp, then);
   }
 
-  void programs(Consumer<Outcome<SortedMap<String, Program>>> then) {
+  void programs(Consumer<Outcome<ProgramSchemas.Programs>> then) {
     backend.admin.programs(namespace, then);
   }
 

@@ -1612,6 +1612,7 @@ components:
             pending: { type: integer }
             failed: { type: integer, description: These wait for an operator. }
         started: { type: string, format: date-time, description: In lists and inspections. }
+        ended: { type: string, format: date-time, description: "In lists and inspections, once it has ended. An earlier release stored none." }
         worker: { type: [string, 'null'], description: The node that ran it last. }
         events: { type: integer, description: The length of its journal. }
         rewinds: { type: integer, description: How often a conflict made it run again from a match. }
@@ -1795,6 +1796,9 @@ components:
               program: { type: string, description: The start of the hash of the program that new workflows run. }
               input: { $ref: '#/components/schemas/JsonSchema' }
               result: { $ref: '#/components/schemas/JsonSchema' }
+              ramp:
+                type: object
+                description: If the type has a ramp, the `program`, `input`, `result` and `mailboxes` of that. Its records are among those of `channels` and `services` too.
               mailboxes:
                 type: object
                 description: All that its program declares, by name.

@@ -40,11 +40,11 @@ const json = (title, value) => value != null && card(title, h('pre', {}, JSON.st
 
 function summary(workflow, repair) {
   const { paused, starving, malformed, failedBranches: failed } = workflow;
-  const last = workflow.state !== 'running' && workflow.portrait?.until === workflow.events && workflow.portrait.journal.at(-1)?.time;
+  const { started, ended } = workflow;
   const facts = {
     Type: workflow.type,
-    Started: new Date(workflow.started).toLocaleString(),
-    'Last step': last ? `${new Date(last).toLocaleString()}, after ${millis(Math.max(0, Date.parse(last) - Date.parse(workflow.started)))}` : null,
+    Started: new Date(started).toLocaleString(),
+    Ended: ended ? `${new Date(ended).toLocaleString()}, after ${millis(Date.parse(ended) - Date.parse(started))}` : null,
     Worker: workflow.worker,
     Events: workflow.events,
     Resumes: workflow.resumes,

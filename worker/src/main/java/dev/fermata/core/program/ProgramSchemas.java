@@ -2,12 +2,15 @@ package dev.fermata.core.program;
 
 import static dev.fermata.core.workflow.binding.JsonSchemas.ANYTHING;
 import static dev.fermata.core.workflow.binding.JsonSchemas.object;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Mailbox;
 import dev.fermata.api.Operation;
 import dev.fermata.continuations.loader.HostCall;
 import dev.fermata.continuations.loader.Origin;
+import dev.fermata.core.schema.View;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.JsonSchemas;
 import java.lang.reflect.Field;
@@ -16,6 +19,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,24 +50,45 @@ public final class ProgramSchemas {
     }
   }
 
+  /** By workflow type: the default program, and that of the ramp where there is one. */
+  public record Programs(SortedMap<String, Program> defaults, SortedMap<String, Program> ramps) {
+    /**
+     * @param loaded has all the programs of the view, by their hashes
+     */
+    public static Programs of(View view, Map<ByteString, Program> loaded) {
+      var programs = new Programs(new TreeMap<>(), new TreeMap<>());
+      view.getTypesMap()
+          .forEach((type, hash) -> programs.defaults.put(type, requireNonNull(loaded.get(hash))));
+      view.getRampsMap()
+          .forEach(
+              (type, ramp) ->
+                  programs.ramps.put(type, requireNonNull(loaded.get(ramp.getProgram()))));
+      return programs;
+    }
+  }
+
   private record Exchange(Choices request, Choices answer) {}
 
   private final JsonSchemas schemas = new JsonSchemas();
-  private final SortedMap<String, Object> workflows = new TreeMap<>();
+  private final SortedMap<String, Map<String, Object>> workflows = new TreeMap<>();
   private final SortedMap<String, Choices> channels = new TreeMap<>();
   private final SortedMap<String, SortedMap<String, Exchange>> services = new TreeMap<>();
 
   private ProgramSchemas() {}
 
-  /** Takes the program of each workflow type, and returns maps, lists, strings and booleans. */
-  public static Map<String, Object> of(SortedMap<String, Program> programs) {
+  /** Returns maps, lists, strings and booleans. */
+  public static Map<String, Object> of(Programs programs) {
     var all = new ProgramSchemas();
-    programs.forEach(all::addWorkflow);
-    programs.values().stream().distinct().forEach(all::addDeclarations);
+    programs.defaults.forEach((type, it) -> all.workflows.put(type, all.describe(type, it)));
+    programs.defaults.values().stream().distinct().forEach(all::addDeclarations);
+    // The ramps come last, so that a record of theirs takes no name from a default program's.
+    programs.ramps.forEach(
+        (type, it) -> requireNonNull(all.workflows.get(type)).put("ramp", all.describe(type, it)));
+    programs.ramps.values().stream().distinct().forEach(all::addDeclarations);
     return all.document();
   }
 
-  private void addWorkflow(String type, Program program) {
+  private Map<String, Object> describe(String type, Program program) {
     Method method =
         program.workflowMethods().stream()
             .filter(it -> it.getName().equals(type))
@@ -77,17 +102,18 @@ public final class ProgramSchemas {
         mailboxes.put(name, object("message", schemas.of(message), "reply", schemas.of(reply)));
       }
     }
-    workflows.put(
-        type,
-        object(
-            "program", Jars.name(program.hash()),
-            "input", schemas.of(method.getParameterTypes()[1]),
-            "result", schemas.of(method.getGenericReturnType()),
-            "mailboxes", mailboxes));
+    var described =
+        new LinkedHashMap<>(
+            object(
+                "program", Jars.name(program.hash()),
+                "input", schemas.of(method.getParameterTypes()[1]),
+                "result", schemas.of(method.getGenericReturnType()),
+                "mailboxes", mailboxes));
     var onEnd = program.onEnd(type).split("/", 2);
     if (onEnd.length == 2) {
       var _ = exchange(onEnd[0], onEnd[1]);
     }
+    return described;
   }
 
   private void addDeclarations(Program program) {

@@ -85,6 +85,41 @@ public final class RecordChanges {
     return conflicts;
   }
 
+  /**
+   * Why the program may not have a ramp. The default programs of its types go on getting new
+   * workflows, so they must also read what it stores. No channel may be {@link #unchecked}.
+   */
+  public List<String> conflictsOfRamp(View view, Program program) {
+    var conflicts = new LinkedHashSet<String>();
+    for (var type : program.types().stream().sorted().toList()) {
+      var other = view.getTypesOrDefault(type, ByteString.EMPTY);
+      for (var channel : channelsToCheck(program)) {
+        for (var field : unreadableFields(program.hash(), other, channel)) {
+          conflicts.add(
+              ("The program %1$s would run beside this ramp, and could not read every tuple that"
+                      + " the ramp stores on '%2$s': %3$s. First deploy a version that reads the new"
+                      + " form and stores only the old. If no such tuple will be stored, deploy with"
+                      + " --replace %4$s%2$s.")
+                  .formatted(Jars.name(other), channel, field, CHANNEL));
+        }
+      }
+    }
+    return List.copyOf(conflicts);
+  }
+
+  /** What a reader cannot read of its own program's other records is no change. */
+  private Set<String> unreadableFields(ByteString writer, ByteString other, String channel) {
+    var fields = new LinkedHashSet<String>();
+    for (var reader : recordsOf(other, channel)) {
+      var paths = new LinkedHashSet<String>();
+      recordsOf(writer, channel).forEach(it -> paths.addAll(Compatibility.unreadable(it, reader)));
+      recordsOf(other, channel)
+          .forEach(it -> Compatibility.unreadable(it, reader).forEach(paths::remove));
+      paths.forEach(path -> fields.add(reader.getSimpleName() + path));
+    }
+    return fields;
+  }
+
   private List<String> channelsToCheck(Program program) {
     return ChannelRecords.of(program).keySet().stream()
         .filter(channel -> !replaced.contains(CHANNEL + channel))

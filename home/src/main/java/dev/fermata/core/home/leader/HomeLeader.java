@@ -265,7 +265,7 @@ public final class HomeLeader implements Home.Listener {
       case SEND -> messageIntake.serve(request.getSend(), reply);
       case RECLAIM ->
           homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
-      case CANCEL -> homeLog.propose(command.setCancel(request.getCancel()).build(), reply);
+      case CANCEL -> homeLog.propose(dated(command.setCancel(request.getCancel())), reply);
       case RESOLVE_CALLS ->
           homeLog.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);
       case PAUSE -> homeLog.propose(command.setPause(request.getPause()).build(), reply);
@@ -421,7 +421,11 @@ public final class HomeLeader implements Home.Listener {
     if (command.hasDecide()) {
       homeMetrics.deciding(command.getDecide());
     }
-    homeLog.propose(command);
+    homeLog.propose(command.hasDecide() ? dated(command.toBuilder()) : command);
+  }
+
+  private HomeCommand dated(HomeCommand.Builder command) {
+    return command.setWallMillis(loop.wallMillis()).build();
   }
 
   /** The command says whether its wait is indexed, so that all replicas store the same. */
@@ -547,7 +551,8 @@ public final class HomeLeader implements Home.Listener {
           }
           reply.accept(response);
         };
-    var command = HomeCommand.newBuilder().setAppend(append).build();
+    var appending = HomeCommand.newBuilder().setAppend(append);
+    var command = append.hasEnding() && !append.hasAttempt() ? dated(appending) : appending.build();
     if (append.hasAttempt()) {
       homeMetrics.attempted(append);
       // It waits for its decision, so that both share a replicated write.

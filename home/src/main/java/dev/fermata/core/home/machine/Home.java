@@ -20,7 +20,6 @@ import dev.fermata.core.home.tables.ClaimRecords;
 import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AnnounceChildren;
-import dev.fermata.core.schema.Append;
 import dev.fermata.core.schema.Appended;
 import dev.fermata.core.schema.Attempt;
 import dev.fermata.core.schema.AttemptId;
@@ -118,7 +117,7 @@ public final class Home {
     workflows.writeIdle(time);
     return switch (command.getKindCase()) {
       case START -> start(command);
-      case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command.getAppend()));
+      case APPEND -> change(command.getAppend().getWorkflow(), w -> append(w, command));
       case INPUT -> change(command.getInput().getWorkflow(), w -> record(w, command.getInput()));
       case SEND ->
           change(
@@ -146,7 +145,7 @@ public final class Home {
               command.getResolveCalls().getWorkflow(),
               command,
               w -> resolve(w, command.getResolveCalls()));
-      case DECIDE -> decide(command.getDecide());
+      case DECIDE -> decide(command.getDecide(), command.getWallMillis());
       case FORGET -> {
         command.getForget().getAttemptsList().forEach(attempts::forget);
         yield NOTHING;
@@ -238,7 +237,7 @@ public final class Home {
     var conflict = Conflict.newBuilder().setVerdict(Verdict.UNREACHABLE);
     for (var attempt : attempts.undecided()) {
       var abort = Decision.newBuilder().setAttempt(attempt);
-      decide(Decide.newBuilder().setDecision(abort).setConflict(conflict).build());
+      decide(Decide.newBuilder().setDecision(abort).setConflict(conflict).build(), 0);
     }
     attempts.forgetAll();
   }
@@ -426,7 +425,8 @@ public final class Home {
     }
   }
 
-  private HomeResponse append(WorkflowState workflow, Append append) {
+  private HomeResponse append(WorkflowState workflow, HomeCommand command) {
+    var append = command.getAppend();
     var appended = Appended.newBuilder().setAccepted(workflow.isRepeat(append));
     boolean fits = workflow.accepts(append) && !fence.stops(append, workflow);
     if (fits && append.getBindsDeeds()) {
@@ -437,7 +437,7 @@ public final class Home {
       workflow.pause(PauseWorkflow.newBuilder().setPaused(paused).build());
     } else if (fits) {
       appended.setAccepted(true);
-      workflow.append(append, time);
+      workflow.append(append, time, command.getWallMillis());
       if (append.hasAttempt()) {
         attempts.intend(Coordinator.attemptOf(append));
       }
@@ -572,14 +572,17 @@ public final class Home {
     var workflow = workflows.find(id);
     return workflow != null && workflow.hasEnded()
         ? change(id, Home::statusOf)
-        : fenced(id, command, w -> isMeant(w, command) ? cancel(w) : statusOf(w));
+        : fenced(
+            id,
+            command,
+            w -> isMeant(w, command) ? cancel(w, command.getWallMillis()) : statusOf(w));
   }
 
   /**
    * Cancels a workflow. The same log entry aborts its open attempt, so no commit can follow the
    * cancel.
    */
-  private HomeResponse cancel(WorkflowState workflow) {
+  private HomeResponse cancel(WorkflowState workflow, long wallMillis) {
     var open = workflow.attempt();
     var aborted =
         open == null ? null : attempts.decide(Decision.newBuilder().setAttempt(open).build());
@@ -587,12 +590,12 @@ public final class Home {
       listener.decided(aborted);
     }
     if (!workflow.hasEnded()) {
-      workflow.end(CANCELLED, time);
+      workflow.end(CANCELLED, time, wallMillis);
     }
     return statusOf(workflow);
   }
 
-  private HomeResponse decide(Decide decide) {
+  private HomeResponse decide(Decide decide, long wallMillis) {
     var attempt = attempts.decide(decide);
     if (attempt == null) {
       return NOTHING;
@@ -601,7 +604,7 @@ public final class Home {
     return change(
         attempt.getContender().getWorkflow(),
         workflow -> {
-          workflow.decide(attempt, decide.getConflict(), time);
+          workflow.decide(attempt, decide.getConflict(), time, wallMillis);
           return NOTHING;
         });
   }

@@ -107,7 +107,13 @@ final class Chronicle {
     status.setRewinds(status.getRewinds() + 1);
   }
 
-  void ended() {
+  /**
+   * @param wallMillis 0 if the command has no time
+   */
+  void ended(long wallMillis) {
+    if (wallMillis != 0) {
+      status.setTookMillis(Math.max(0, wallMillis - status.getStartedWallMillis()));
+    }
     status.clearSetbacks();
     if (status.hasReport()) {
       var lasting = status.getReport().getLabelsList().stream().filter(Label::getLasts).toList();

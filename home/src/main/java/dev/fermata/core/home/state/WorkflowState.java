@@ -348,7 +348,7 @@ public final class WorkflowState {
   }
 
   /** Applies an append that it {@link #accepts}. */
-  public void append(Append append, long time) {
+  public void append(Append append, long time, long wallMillis) {
     var progress = append.getProgress();
     chronicle.appended(append, journal.length());
     CallRetries.note(calls, progress, journal.length());
@@ -375,7 +375,7 @@ public final class WorkflowState {
       answeredWallMillis = 0;
     }
     switch (next) {
-      case Phase.Ended(var ending) -> end(ending, time);
+      case Phase.Ended(var ending) -> end(ending, time, wallMillis);
       case Phase.Held(var paused) -> enter(new Phase.Held(chronicle.explain(paused)));
       case Phase.Running _, Phase.Parked _, Phase.Committing _ -> enter(next);
     }
@@ -413,18 +413,18 @@ public final class WorkflowState {
   }
 
   /** Applies the decision about its open attempt. */
-  public void decide(Attempt decided, Conflict conflict, long time) {
+  public void decide(Attempt decided, Conflict conflict, long time, long wallMillis) {
     if (!(phase instanceof Phase.Committing(_, var proposed))) {
       throw new Invariants.Broken(id + " has a decision, but no attempt");
     }
     if (decided.hasPosition()) {
-      end(proposed.toBuilder().setPosition(decided.getPosition()).build(), time);
+      end(proposed.toBuilder().setPosition(decided.getPosition()).build(), time, wallMillis);
     } else {
       enter(new Phase.Running(conflict));
     }
   }
 
-  public void end(Ending ending, long time) {
+  public void end(Ending ending, long time, long wallMillis) {
     calls.cancelAll(time);
     calls.participants.endAll(ending, time);
     enter(
@@ -432,7 +432,7 @@ public final class WorkflowState {
             ending.hasCommitActions() ? ending.toBuilder().clearCommitActions().build() : ending));
     firstAttemptWallMillis = contender.getSince();
     contender = Contender.getDefaultInstance();
-    chronicle.ended();
+    chronicle.ended(wallMillis);
     conversation = null;
     if (!start.getOnEnd().isEmpty()) {
       calls.detach(EndNotice.of(start, chronicle.newStatus().setEnding(ending).build()), time);

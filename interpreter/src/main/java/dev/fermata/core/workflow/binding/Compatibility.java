@@ -57,11 +57,23 @@ public final class Compatibility {
   private final Set<Pair> visited = new HashSet<>();
   private final SequencedSet<Problem> problems = new LinkedHashSet<>();
 
-  private Compatibility() {}
+  /** Whether only what the old record writes counts, and not all that it accepts. */
+  private final boolean onlyWritten;
+
+  private Compatibility(boolean onlyWritten) {
+    this.onlyWritten = onlyWritten;
+  }
+
+  /** The paths of the fields in which one record can store what the other does not read. */
+  public static List<String> unreadable(Class<?> writer, Class<?> reader) {
+    var check = new Compatibility(true);
+    check.compare(JsonType.of(writer), JsonType.of(reader), "");
+    return check.problems.stream().map(Problem::path).distinct().toList();
+  }
 
   /** Empty if {@code now} can take the place of {@code old} on a channel. */
   public static SequencedSet<Problem> problems(Class<?> old, Class<?> now) {
-    var check = new Compatibility();
+    var check = new Compatibility(false);
     check.compare(JsonType.of(old), JsonType.of(now), "");
     return check.problems;
   }
@@ -128,7 +140,7 @@ public final class Compatibility {
       if (isRequired(now, component)) {
         report(
             field, "is new, and stored tuples lack it. Mark it @Omittable, or make it Optional.");
-      } else if (!dropped.isEmpty()) {
+      } else if (!dropped.isEmpty() && !onlyWritten) {
         report(
             field,
             "is new while the fields %s are gone, so it would be empty in stored tuples. To rename a"
@@ -140,9 +152,18 @@ public final class Compatibility {
 
   private void compareComponents(
       RecordOf old, Component was, RecordOf now, Component component, String path) {
-    if (isRequired(now, component) && !isRequired(old, was)) {
+    boolean isAlwaysThere = onlyWritten ? isPrimitive(old, was) : isRequired(old, was);
+    if (isRequired(now, component) && !isAlwaysThere) {
       report(path, "may be null or missing in stored tuples. Mark it @Omittable.");
     }
+    if (!onlyWritten) {
+      compareNames(old, was, now, component, path);
+    }
+    compare(old.typeOf(was), now.typeOf(component), path);
+  }
+
+  private void compareNames(
+      RecordOf old, Component was, RecordOf now, Component component, String path) {
     if (!was.equals(readerOf(component.jsonName(), old))) {
       reportNewName(path, was.jsonName(), component.jsonName());
     }
@@ -151,19 +172,20 @@ public final class Compatibility {
         report(path, "may be stored as \"%s\". Keep that name in @JsonAlias.", alias);
       }
     }
-    compare(old.typeOf(was), now.typeOf(component), path);
   }
 
   private void compareEnums(EnumOf old, EnumOf now, String path) {
     for (var constant : old.type().getEnumConstants()) {
       var was = (Enum<?>) constant;
       var names = new ArrayList<>(List.of(EnumOf.name(was)));
-      names.addAll(JsonAnnotations.of(old.type()).aliases(was.name()));
+      if (!onlyWritten) {
+        names.addAll(JsonAnnotations.of(old.type()).aliases(was.name()));
+      }
       for (var name : names) {
         var read = now.find(name);
         if (read == null) {
           report(path, "has lost the constant %s, which stored tuples may have. Keep it.", name);
-        } else if (old.find(EnumOf.name(read)) == null) {
+        } else if (!onlyWritten && old.find(EnumOf.name(read)) == null) {
           reportNewName(path, name, EnumOf.name(read));
         }
       }
@@ -214,9 +236,11 @@ public final class Compatibility {
 
   /** In a tuple, any other component may be null or missing. */
   private static boolean isRequired(RecordOf owner, Component component) {
-    return !component.omittable()
-        && owner.typeOf(component) instanceof Scalar scalar
-        && scalar.type.isPrimitive();
+    return !component.omittable() && isPrimitive(owner, component);
+  }
+
+  private static boolean isPrimitive(RecordOf owner, Component component) {
+    return owner.typeOf(component) instanceof Scalar scalar && scalar.type.isPrimitive();
   }
 
   private static Class<?> boxOf(Scalar scalar) {

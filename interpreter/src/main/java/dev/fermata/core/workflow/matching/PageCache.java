@@ -276,11 +276,11 @@ public final class PageCache {
       cursors = new HashMap<>();
       totals = new HashMap<>();
     }
+    everyKey = null;
     versions.clear();
     linearizable.clear();
     cursorsOfFree.clear();
     censuses.clear();
-    everyKey = null;
     reserved.clear();
     pagesAt = snapshot;
     bytes = 0;
