@@ -59,15 +59,16 @@ final class StrayTickets {
     requests.clear();
     unanswered = live.size();
     for (var ticket : live) {
-      var status =
-          HomeRequest.newBuilder().setAwait(Await.newBuilder().setWorkflow(ticket.getWorkflow()));
+      var await = Await.newBuilder().setWorkflow(ticket.getWorkflow()).setTicket(ticket);
+      var status = HomeRequest.newBuilder().setAwait(await);
       requests.add(shard.router.askHome(ticket.getWorkflow(), status, it -> onStatus(ticket, it)));
     }
   }
 
   private void onStatus(TicketId ticket, HomeResponse response) {
     if (response.getStatus().hasEnding()
-        || response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW) {
+        || response.getRefusal() == HomeResponse.Refusal.NO_SUCH_WORKFLOW
+        || isReplaced(response)) {
       var release = TicketRequest.newBuilder().setId(ticket);
       int owner = shard.router.shardOf(ticket.getChannel().getKey());
       requests.add(
@@ -76,6 +77,16 @@ final class StrayTickets {
     } else {
       unanswered--;
     }
+  }
+
+  /**
+   * Whether a running workflow has given the ticket up, as in a cut or a renewal. If the restore
+   * has lost the grant of one that it still counts on, the old one stays and keeps rivals out.
+   */
+  private boolean isReplaced(HomeResponse response) {
+    var table = shard.space.tickets.table;
+    return response.hasKeptTickets()
+        && response.getKeptTickets().getIdsList().stream().allMatch(it -> table.get(it) != null);
   }
 
   void close() {

@@ -85,8 +85,9 @@ class FeaturesTogetherTest {
   private boolean hasRamp;
   private int ids;
 
+  /** In the last two, a backup is cut while a replaced ticket is being released. */
   static IntStream seeds() {
-    return IntStream.range(0, 8);
+    return IntStream.concat(IntStream.range(0, 8), IntStream.of(276, 314));
   }
 
   @ParameterizedTest

@@ -139,6 +139,13 @@ final class LongPolls implements LeaderTask {
     if (workflow == null) {
       return Home.refusal(Refusal.NO_SUCH_WORKFLOW);
     }
+    var kept =
+        await.hasTicket() && !workflow.hasEnded()
+            ? workflow.calls().ticketsKeptInPlaceOf(await.getTicket())
+            : null;
+    if (kept != null) {
+      return Home.statusOf(workflow).toBuilder().setKeptTickets(kept).build();
+    }
     return await.getMessage().isEmpty()
         ? Home.statusOf(workflow)
         : Home.responseOf(new MessageLog(workflow).statusOf(await.getMessage()));

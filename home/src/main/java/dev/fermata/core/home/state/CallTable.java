@@ -14,6 +14,8 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Receipt;
+import dev.fermata.core.schema.TicketId;
+import dev.fermata.core.schema.TicketIds;
 import dev.fermata.core.schema.WorkflowRecord;
 import dev.fermata.core.service.Retries;
 import java.util.ArrayList;
@@ -81,6 +83,11 @@ public final class CallTable {
       }
     }
     answers = new AnswerLog(pages, record, stored);
+  }
+
+  /** See {@link Participants#ticketsKeptInPlaceOf}. */
+  public @Nullable TicketIds ticketsKeptInPlaceOf(TicketId ticket) {
+    return participants.ticketsKeptInPlaceOf(ticket);
   }
 
   @Nullable CallEntry find(ByteString call) {

@@ -7,7 +7,10 @@ import dev.fermata.core.schema.CommitActions;
 import dev.fermata.core.schema.CommitActions.Confirm;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.TicketId;
+import dev.fermata.core.schema.TicketIds;
 import dev.fermata.core.service.Prepares;
+import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +133,20 @@ final class Participants {
         table.changed(entry);
       }
     }
+  }
+
+  /** Returns null unless this ticket was given up. Otherwise, the granted ones on its channel. */
+  @Nullable TicketIds ticketsKeptInPlaceOf(TicketId ticket) {
+    var entry = table.find(ticket.getCall());
+    if (entry == null || entry.prepare == null || !entry.prepare.getReleased()) {
+      return null;
+    }
+    var kept =
+        unended.stream()
+            .filter(it -> isYes(it) && TicketCalls.isOne(it.delivery().intent))
+            .map(it -> TicketCalls.requestOf(ticket.getWorkflow(), it.delivery().intent).getId())
+            .filter(it -> it.getChannel().equals(ticket.getChannel()));
+    return TicketIds.newBuilder().addAllIds(kept.toList()).build();
   }
 
   /** Whether every prepare that a commit rests on still binds its service. */
