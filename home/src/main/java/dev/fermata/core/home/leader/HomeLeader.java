@@ -66,7 +66,6 @@ public final class HomeLeader implements Home.Listener {
 
   private final Home home;
   private final HomeLog homeLog;
-  private final HomePolicy policy;
   private final Loop loop;
   private final Coordinator coordinator;
   private final WorkflowScheduler scheduler;
@@ -88,9 +87,7 @@ public final class HomeLeader implements Home.Listener {
   private final AppendNotes appendNotes;
   private final ReopenedCalls reopenedCalls;
   private final List<LeaderTask> tasks;
-
-  private boolean purging;
-  private boolean mayPurge;
+  private final Purger purger;
 
   public HomeLeader(
       int shard,
@@ -108,7 +105,7 @@ public final class HomeLeader implements Home.Listener {
       LongSupplier cutDelayMillis) {
     this.home = home;
     this.homeLog = homeLog;
-    this.policy = policy;
+    purger = new Purger(home.retention, policy, homeLog);
     this.loop = loop;
     var workerPool = new WorkerPool(shard, router, loop, policy.runElsewhere());
     homeMetrics = new HomeMetrics(shard, router, loop, monitor);
@@ -212,8 +209,7 @@ public final class HomeLeader implements Home.Listener {
   public void tick() {
     coordinator.tick(loop.millis());
     tasks.forEach(LeaderTask::tick);
-    mayPurge = true;
-    purgeIfDue();
+    purger.tick();
   }
 
   /**
@@ -221,7 +217,7 @@ public final class HomeLeader implements Home.Listener {
    * and nothing is purged.
    */
   public void tickReadOnly() {
-    mayPurge = false;
+    purger.stop();
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
     longPolls.tick();
@@ -582,21 +578,5 @@ public final class HomeLeader implements Home.Listener {
 
   private ListedCalls list(ListCalls asked) {
     return UndeliveredCalls.page(home.workflows, asked, dispatcher::explain);
-  }
-
-  private void purgeIfDue() {
-    var purge = policy.purgeAt(homeLog.now());
-    if (!purging && home.retention.isDue(purge)) {
-      purging = true;
-      homeLog.propose(HomeCommand.newBuilder().setPurge(purge).build(), _ -> purged());
-    }
-  }
-
-  /** One purge is small, so a peak needs many for each tick. */
-  private void purged() {
-    purging = false;
-    if (mayPurge) {
-      purgeIfDue();
-    }
   }
 }

@@ -101,6 +101,11 @@ public final class Retention {
     return retained.getOutcomeBytes();
   }
 
+  /** How many batches have ever been closed. */
+  public long closedBatches() {
+    return retained.getOpen();
+  }
+
   public boolean isDue(Purge purge) {
     return journalsAreDue(purge) || outcomesAreDue(purge);
   }
@@ -109,10 +114,14 @@ public final class Retention {
     if (purge.getIdsBeforeWallMillis() > 0) {
       workflows.usedIds().expire(purge.getIdsBeforeWallMillis());
     }
-    for (int i = 0; i < MAX_BATCHES_AT_ONCE && journalsAreDue(purge); i++) {
+    long batches =
+        purge.hasMaxBatches()
+            ? Math.min(purge.getMaxBatches(), MAX_BATCHES_AT_ONCE)
+            : MAX_BATCHES_AT_ONCE;
+    for (int i = 0; i < batches && journalsAreDue(purge); i++) {
       purgeJournals(retained.getJournals());
     }
-    for (int i = 0; i < MAX_BATCHES_AT_ONCE && outcomesAreDue(purge); i++) {
+    for (int i = 0; i < batches && outcomesAreDue(purge); i++) {
       purgeOutcomes(retained.getOutcomes(), purge.getKeepsIds(), time);
     }
   }
