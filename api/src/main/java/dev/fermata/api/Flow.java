@@ -145,7 +145,8 @@ public interface Flow {
   /**
    * Looks at one tuple that matches now, without binding the workflow to it. It never waits for a
    * tuple and does not depend on it, so no later change rewinds the workflow. What it saw is
-   * recorded, and this branch sees the same again after a rewind, a migration or a failover.
+   * recorded, and this branch sees the same again after a rewind, a migration or a failover, unless
+   * the workflow has made a new call first.
    *
    * <p>It sees what a client would: every acknowledged commit, and none of this workflow's staged
    * puts and takes. On a private channel it is the same as {@link #tryRead(Pattern)}. To depend on

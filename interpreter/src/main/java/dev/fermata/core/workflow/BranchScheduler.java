@@ -199,7 +199,7 @@ public final class BranchScheduler {
         finish(branch, clock, details, new Reply.Value(Instant.ofEpochMilli(now)));
       }
       case Wait.Peeking peek -> {
-        return tryPeek(branch, peek);
+        return tryPeek(branch, interpreter.peeks().afterNewCalls(peek));
       }
       case Wait.Matching _, Wait.Calling _, Wait.Sleeping _ -> {
         return false;
@@ -258,7 +258,7 @@ public final class BranchScheduler {
         return true;
       }
       var answered = calls.deliverable().nextBranch();
-      if (answered != null && conversation.guard().oldCalls.mustRunAgain(answered.awaitedCall())) {
+      if (answered != null && conversation.guard().oldCalls.mustRunAgain(answered)) {
         return make(ledger.restart(answered, answered.awaitedCall()));
       } else if (answered != null) {
         deliverAnswer(answered);
@@ -509,6 +509,7 @@ public final class BranchScheduler {
     interpreter.readsInARow = 0;
     var answer = ledger.deliver(branch, awaited);
     interpreter.lastAnswer = awaited.getCall();
+    interpreter.peeks().noteAnswer(awaited);
     if (TicketCalls.isOne(awaited)) {
       deliverTicket(branch, awaited, answer);
       return;

@@ -227,7 +227,8 @@ public final class Interpreter {
 
   /** Returns what later runs must know of a call or timer that is about to leave. */
   CallFacts factsOfNew(Branch branch, Intent call) {
-    return ledger.factsOfNew(branch, call, lastAnswer).build();
+    boolean hasOldCalls = conversation.guard().oldCalls.exist();
+    return ledger.factsOfNew(branch, call, lastAnswer, hasOldCalls).build();
   }
 
   ForgottenQuestions forgotten() {

@@ -10,11 +10,13 @@ import dev.fermata.core.service.OnceDeeds;
 import dev.fermata.core.workflow.format.OldNotes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -52,6 +54,7 @@ public final class KnownCalls {
   private long usedAnswerBytes;
   private long awaitedBytes;
   private ByteString latestDeed = ByteString.EMPTY;
+  private ByteString latestFiring = ByteString.EMPTY;
   private boolean hasMarkedTimers;
   private boolean hasMemos;
 
@@ -107,6 +110,7 @@ public final class KnownCalls {
     copy.lastingMemos = lastingMemos;
     copy.answerBytes = answerBytes;
     copy.latestDeed = latestDeed;
+    copy.latestFiring = latestFiring;
     copy.prepares = prepares == null ? null : prepares.copy();
     copy.evictUndrainedMemos();
     return copy;
@@ -136,6 +140,8 @@ public final class KnownCalls {
       }
       if (isResponse(answer) && entry.facts != null && Ledger.isDeed(entry.facts)) {
         latestDeed = entry.key;
+      } else if (entry.hasFired()) {
+        latestFiring = entry.key;
       }
       enqueue(entry);
     }
@@ -157,14 +163,12 @@ public final class KnownCalls {
     return entry != null && entry.hasFired();
   }
 
-  /** Where this timer, or a restart of it, first fired among the answers. Else the largest int. */
-  int firstFiringOf(ByteString timer) {
+  /** This timer or a restart of it, whichever fired first after that place among the answers. */
+  Optional<KnownCall> firstFired(ByteString timer, int after) {
     return Stream.concat(Stream.of(timer), restartsOf(timer).stream())
         .map(entries::get)
-        .filter(it -> it != null && it.hasFiredFor(timer))
-        .mapToInt(it -> it.place)
-        .min()
-        .orElse(Integer.MAX_VALUE);
+        .filter(it -> it != null && it.hasFiredFor(timer) && it.place > after)
+        .min(Comparator.comparingInt(it -> it.place));
   }
 
   List<ByteString> restartsOf(ByteString timer) {
@@ -189,6 +193,11 @@ public final class KnownCalls {
   /** The key of the deed whose response came last, or empty. */
   ByteString latestDeed() {
     return latestDeed;
+  }
+
+  /** The key of the timer that fired last, or empty. */
+  ByteString latestFiring() {
+    return latestFiring;
   }
 
   public boolean isRecorded(ByteString key) {

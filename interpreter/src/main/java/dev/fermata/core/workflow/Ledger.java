@@ -70,7 +70,7 @@ public final class Ledger {
   /** For the timers that have been restarted since this load, the keys that they had. */
   private final Map<ByteString, ByteString> restarted = new HashMap<>(0);
 
-  /** Remembers {@link KnownCalls#firstFiringOf}, which reads the whole table. */
+  /** Remembers where each timer, or a restart of it, first fired. */
   private final Map<ByteString, Integer> firings = new HashMap<>(0);
 
   private final CallFacts.Builder factsBuilder = CallFacts.newBuilder();
@@ -143,7 +143,7 @@ public final class Ledger {
       if (timer.stillWaits() && next.isKept()) {
         settle(timer.branch(), timer.intent());
       } else if (timer.stillWaits()) {
-        return restartForItsPast(timer.branch(), timer.intent());
+        return restart(timer.branch(), timer.intent());
       }
     }
     return null;
@@ -153,8 +153,8 @@ public final class Ledger {
    * An earlier run with this past may have restarted the timer already. Its key follows from that
    * past, unless an adopted replay has changed the past since.
    */
-  private Move restartForItsPast(Branch branch, Intent timer) {
-    var move = restart(branch, timer);
+  Move restart(Branch branch, Intent timer) {
+    var move = new Move(branch, Keys.derive(secret, branch.past.hash(), "after", timer.getCall()));
     if (calls.isRecorded(move.key())) {
       return move;
     }
@@ -165,10 +165,6 @@ public final class Ledger {
       }
     }
     return move;
-  }
-
-  Move restart(Branch branch, Intent timer) {
-    return new Move(branch, Keys.derive(secret, branch.past.hash(), "after", timer.getCall()));
   }
 
   /**
@@ -273,9 +269,14 @@ public final class Ledger {
    * Returns what later runs must know of a call or timer that is about to leave.
    *
    * @param lastAnswer the key of the last answer that the program has been given
+   * @param hasOldCalls whether a cut has removed firings, or answers that had followed them
    */
-  CallFacts.Builder factsOfNew(Branch branch, Intent intent, ByteString lastAnswer) {
+  CallFacts.Builder factsOfNew(
+      Branch branch, Intent intent, ByteString lastAnswer, boolean hasOldCalls) {
     var facts = factsOf(branch, intent);
+    if (hasOldCalls || !restarted.isEmpty()) {
+      facts.setPriorFiring(priorFiringOf(intent));
+    }
     facts.setPreceding(
         intent.getKind() == Intent.Kind.TIMER ? originOf(intent.getCall()) : lastAnswer);
 
@@ -294,13 +295,31 @@ public final class Ledger {
     }
   }
 
+  /** A restart of a timer that has fired keeps that one's place in its races. */
+  private ByteString priorFiringOf(Intent intent) {
+    var origin = restarted.getOrDefault(intent.getCall(), ByteString.EMPTY);
+    var first = calls.firstFired(origin, 0).map(it -> it.facts);
+    return first.map(CallFacts::getPriorFiring).orElse(calls.latestFiring());
+  }
+
   /** Where among the answers a restarted timer had fired in an earlier run, or the largest int. */
   int firstFiringOf(Intent timer) {
+    return firstFiringOf(timer, 0);
+  }
+
+  /** The same, among the firings after this place. */
+  int firstFiringOf(Intent timer, int after) {
     var key = timer.getCall();
     var origin = calls.isUsed(key) ? originOf(key) : key; // An unused one is about to restart.
-    return origin.isEmpty()
-        ? Integer.MAX_VALUE
-        : firings.computeIfAbsent(origin, calls::firstFiringOf);
+    if (origin.isEmpty()) {
+      return Integer.MAX_VALUE;
+    }
+    int first = firings.computeIfAbsent(origin, it -> placeOfFiring(it, 0));
+    return first > after ? first : placeOfFiring(origin, after);
+  }
+
+  private int placeOfFiring(ByteString timer, int after) {
+    return calls.firstFired(timer, after).map(it -> it.place).orElse(Integer.MAX_VALUE);
   }
 
   /**
@@ -375,7 +394,7 @@ public final class Ledger {
 
   private CallFacts updated(CallFacts known, Branch branch, Intent intent) {
     var facts = factsOf(branch, intent).setPreceding(known.getPreceding());
-
+    facts.setPriorFiring(known.getPriorFiring());
     if (known.hasBusinessKey()) {
       facts.setBusinessKey(known.getBusinessKey());
     }

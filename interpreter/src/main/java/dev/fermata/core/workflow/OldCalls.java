@@ -3,6 +3,7 @@ package dev.fermata.core.workflow;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Intent;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * would beat a new call at once. The old answers are there at once too. So that a call which was
  * late does not count as timely, its answer waits for the timers that had fired before it. The
  * timers that had not then wait for that answer.
+ *
+ * <p>The answers of all runs share one order. A call or timer that a retry has added follows the
+ * firings of the runs before it, but has not lost against them, so only later firings count for it.
  */
 final class OldCalls {
   private final Interpreter interpreter;
@@ -76,17 +80,31 @@ final class OldCalls {
     }
   }
 
-  /** Whether this timer's old firing would beat a call or timer that no earlier run has made. */
-  boolean mustRunAgain(Intent timer) {
-    if (timer.getKind() != Intent.Kind.TIMER || !calls.contains(Keys.number(timer.getCall()))) {
+  boolean exist() {
+    return !calls.isEmpty();
+  }
+
+  /**
+   * Whether the branch waits for a timer whose old firing would beat a call or timer that was added
+   * after it: by this run, or by an earlier one that has restarted the timer for that reason.
+   */
+  boolean mustRunAgain(Branch branch) {
+    var timer = branch.awaitedCall();
+    var known = interpreter.calls();
+    if (timer.getKind() != Intent.Kind.TIMER) {
       return false;
+    } else if (calls.contains(Keys.number(timer.getCall())) && awaited().anyMatch(this::isNew)) {
+      return true;
     }
-    return awaited()
-        .anyMatch(
-            it ->
-                !calls.contains(Keys.number(it.getCall()))
-                    && (it.getKind() != Intent.Kind.TIMER
-                        || firstFiringOf(it) == Integer.MAX_VALUE));
+    int firing = known.placeOf(timer.getCall());
+    return !known.restartsOf(timer.getCall()).isEmpty()
+        && known.isRecorded(interpreter.ledger().restart(branch, timer).key())
+        && awaited().anyMatch(it -> placeOfPriorFiring(it.getCall()) >= firing);
+  }
+
+  private boolean isNew(Intent call) {
+    return !calls.contains(Keys.number(call.getCall()))
+        && (call.getKind() != Intent.Kind.TIMER || firstFiringOf(call) == Integer.MAX_VALUE);
   }
 
   /**
@@ -99,13 +117,13 @@ final class OldCalls {
     if (next == null || !calls.contains(Keys.number(next.key))) {
       return _ -> false; // Only an earlier answer could hold that one back.
     }
-    int firstFiring =
-        awaited()
-            .filter(it -> it.getKind() == Intent.Kind.TIMER)
-            .mapToInt(this::firstFiringOf)
-            .min()
-            .orElse(Integer.MAX_VALUE);
-    Predicate<KnownCall> isBehindATimer = call -> endedAfter(call, firstFiring);
+    var firstFirings = new HashMap<Integer, Integer>();
+    Predicate<KnownCall> isBehindATimer =
+        call ->
+            endedAfter(
+                call,
+                firstFirings.computeIfAbsent(
+                    placeOfPriorFiring(call.key), this::firstAwaitedFiringAfter));
     var held = interpreter.calls().deliverable().first(isBehindATimer);
     if (held == null || held.isTimer()) {
       return isBehindATimer;
@@ -126,6 +144,19 @@ final class OldCalls {
         && calls.contains(Keys.number(call.key))
         && place
             < (call.isTimer() ? firstFiringOf(Objects.requireNonNull(call.intent)) : call.place);
+  }
+
+  private int firstAwaitedFiringAfter(int place) {
+    return awaited()
+        .filter(it -> it.getKind() == Intent.Kind.TIMER)
+        .mapToInt(it -> interpreter.ledger().firstFiringOf(it, place))
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
+  private int placeOfPriorFiring(ByteString call) {
+    var facts = interpreter.calls().factsOf(call);
+    return facts == null ? 0 : interpreter.calls().placeOf(facts.getPriorFiring());
   }
 
   private Stream<Intent> awaited() {

@@ -2,8 +2,11 @@ package dev.fermata.core.workflow;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.workflow.matching.Dates;
@@ -31,10 +34,53 @@ final class Peeks {
   /** The pages of the peek that is reading. It has none of the workflow's staged effects. */
   private @Nullable OwnChannels reading;
 
+  /** The newest call whose end this run has got. Null until a peek needs it. */
+  private @Nullable ByteString latestCall;
+
   Peeks(Interpreter interpreter, KnownCalls calls, JournalTail journal) {
     this.interpreter = interpreter;
     this.calls = calls;
     this.journal = journal;
+  }
+
+  /**
+   * Gives the peek another memo if it follows a call that is newer than its own, since what an
+   * earlier run saw cannot show a reply to that call. A run that still owes deeds keeps the old
+   * memo, which those may quote.
+   */
+  Wait.Peeking afterNewCalls(Wait.Peeking peek) {
+    int seenAt = calls.placeOf(peek.memo());
+    if (seenAt == 0 || calls.placeOf(latestCall()) < seenAt) {
+      return peek;
+    }
+    var secret = interpreter.start().getSecret();
+    var key = Keys.ofPeek(Keys.derive(secret, Keys.number(latestCall()), "peek", peek.memo()));
+    return calls.isRecorded(key) || !interpreter.ledger().isInDebt()
+        ? new Wait.Peeking(peek.want(), peek.asked(), key)
+        : peek;
+  }
+
+  void noteAnswer(Intent call) {
+    if (latestCall != null && call.getKind() != Intent.Kind.TIMER) {
+      latestCall = calls.later(latestCall, call.getCall());
+    }
+  }
+
+  private boolean wasAnswered(ByteString call) {
+    var answer = calls.answerTo(call);
+    return answer != null && answer.getKind() != Answer.Kind.CANCELLED;
+  }
+
+  private ByteString latestCall() {
+    if (latestCall == null) {
+      latestCall =
+          calls.facts().stream()
+              .filter(it -> it.getKind() != Intent.Kind.TIMER && it.getKind() != Intent.Kind.MEMO)
+              .map(CallFacts::getCall)
+              .filter(it -> calls.isUsed(it) && !calls.isAwaited(it) && wasAnswered(it))
+              .reduce(ByteString.EMPTY, calls::later);
+    }
+    return latestCall;
   }
 
   /** Whether this peek can be answered only by reading the space. */

@@ -228,6 +228,7 @@ final class CallEntry {
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
+    facts.setPriorFiring(call.getPriorFiring());
 
     if (call.hasBusinessKey()) {
       facts.setBusinessKey(call.getBusinessKey());
@@ -259,6 +260,7 @@ final class CallEntry {
     stored
         .setIdentity(facts.getIdentity())
         .setPreceding(facts.getPreceding())
+        .setPriorFiring(facts.getPriorFiring())
         .setCutOff(facts.getCutOff());
     if (prepare != null) {
       stored.setPrepare(prepare);

@@ -193,10 +193,8 @@ final class DialogueJudge {
       long due = cameAt(request) + shortestMillis(step);
       var reply = record.replies.get(request);
       require(world.scheduler.millis() >= due, "%s has timed out early", request);
-      // A retry gets what the peeks of the run before it got, whatever it has asked since.
-      boolean mayRepeatPeeks = !isSteady && step.manner().looks() && !step.claimsSilence();
       require(
-          reply == null || reply.acknowledgedAt >= due || mayRepeatPeeks,
+          reply == null || reply.acknowledgedAt >= due,
           "%s has timed out, though its reply came in time",
           request);
     }
