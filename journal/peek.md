@@ -24,6 +24,8 @@ The tuple is in the journal's event, which a replay and `fermata show` read, and
 | The pattern, and a count over the whole workflow | Rejected. It survives forks that move, but two branches that peek at one pattern could swap their answers when a retry changes their order. |
 | **The branch's place among the forks, the pattern, and how often the branch has peeked at it** | Chosen. A branch that a rewind has moved peeks anew. If it had told anybody the old value, the rule of rewinds pauses it. |
 
+A peek that follows a call which a retry has added [reads anew](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found).
+
 No later check corrects a peek, which has three consequences.
 
 - The read is linearizable. It has a page cache of its own, and uses neither a guess, nor a read-only workflow's snapshot, nor the position of a retry after a limit.

@@ -195,13 +195,40 @@ The simulated dialogues now also poll, or look once after a sleep, by `peek`, `t
 In a copy of the simulation with 25 dialogues in each seed, 9 seeds of about 40 never finished. A peek is put off until the claims have been checked. That check found a harmless change, its review took the run's sandbox, and the reloaded run put the peek off again, for ever.
 A run that has just been loaded no longer puts off a peek, since no guess is ever stored unchecked. Of the wrong answers above, the dialogues found only the last. Their fare is replaced in one transaction, has a channel of its own, and is asked about before the first look.
 
+## Two false timeouts that a fourth reading found
+
+This reading looked for siblings of seed 500000020180, in which a cut no longer found a restarted timer. `TimetablesTest` runs random scripts of sleeps, races and readings of the clock through swaps, retries, failovers and migrations.
+It found no other clock that is read anew. It found the first of these in its thirteenth script, and the second had been listed as a known issue.
+
+**An answer lost against a sleep of an earlier run.** In the first run a slow call lost against a sleep. The retry asked something else and was answered at once. A second retry then held that answer behind the sleep, since the sleep "had fired before it": all runs share one order of answers, and it does not say which run an answer belongs to.
+The simulation had missed it, since it needs two retries around one race, with another winner in the first of them.
+
+| Option | Verdict |
+| --- | --- |
+| Go by a timer's last firing, and not its first | A late answer that one retry has held back would win in the next. |
+| Go by `preceding`, the last answer that the program had got when the call left | In a retry that is an old answer, which may precede the firing. |
+| Note when each restart began | A slow call of the first run can be answered after that, and must still lose. |
+| **A call or timer that a retry adds records the last firing of any run** | Built, as `CallFacts.prior_firing`. Only later firings count against it. A first run records nothing, so it stores what it did. |
+
+Our first version gave a restarted timer the last firing too. Two timers that had both fired in the first run could then have changed places, so a restart of a timer that has fired inherits that one's mark.
+If the sleep's branch has the same past in all runs, the old firing is not held back but delivered. It now gives way to the restart that an earlier run has made, if a call that was added after it is waiting.
+
+**A retry that asked anew did not see the new reply.** Its peeks got the "nothing" that the run before it had seen, so a poll with a bounded number of looks reported a timeout although its reply had come. The simulation's judge had an excuse for exactly that, which is now gone.
+
+| Option | Verdict |
+| --- | --- |
+| Key a peek by what its branch has said | Any changed label would read the price anew, and change the mail that names it. |
+| Read anew only what was empty | It misses a poll of a record that says "pending". |
+| Read anew after a new deed | A request that names a changed value has to be a question, since a deed would be owed. So it misses the usual case. |
+| **Read anew after any call that is newer than the memo, unless a deed is owed** | Built. Such a run has already said something else, and no deed that it must repeat can quote the old value. The new result has a key of its own, so a run that returns to the old path gets the old one. |
+
 ## What it costs, and what is left
 
 - A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.
 - Undeclared data that is put after a call, and matched after that call, counts as a reply. Two hot counters with a call between them need `asStock()`.
 - So does a tuple that a retry finds where the run before it found none, if an earlier match has changed too, and any that is read again after a cut without a review.
 - Nothing dates the removal of a tuple. So it is no reply, and one that falls between a review and the retry's own read puts no earlier reply in doubt. Nor is an input dated that comes to a workflow which waits for no tuple, before its first retry has appended.
-- A retry gets the old results of its peeks. One that asks anew and polls by `peek` therefore misses a new reply for as many looks as the run before it had made.
+- A retry gets the old results of its peeks until it has made a new call. So one that asks anew only by `publish` and polls by `peek` still sees the old results, for as many looks as the run before it had made.
 - After a reply no timer starts again, and a workflow that listens may send a deed after a timeout that began before the change.
 - Only timers hold an old answer back. A late tuple of stock, or an answer that had lost against a call's timeout, can win its race in a retry. If a deed had announced the winner, that is a conflict.
 - A loop that asks again between looks which claim something is paused when its yes comes, since that yes follows a look which it makes false. One that peeks is not.

@@ -52,13 +52,6 @@ public sealed interface Wait {
           && !asked.get(want).pattern().channel().isStock();
     }
 
-    /** Whether this want takes so many copies of a tuple without fields. */
-    boolean takesBareCopies(int want) {
-      return wants.get(want).verb() == Want.Verb.TAKE
-          && !asked.isEmpty()
-          && asked.get(want).pattern().channel().type().getRecordComponents().length == 0;
-    }
-
     /** Whether any want is for committed tuples whose channel is not declared as stock. */
     boolean mayCarryAReply() {
       for (int want = 0; want < wants.size(); want++) {

@@ -25,6 +25,8 @@ final class Timetables {
     RACE,
     /** The same, but the cue reaches both. */
     LATE_RACE,
+    /** The same, with a sleep in place of the question. It is short if the cue is even. */
+    DUEL,
     /** Asks about a cue, sleeps, and peeks for the result. */
     POLL
   }
@@ -79,7 +81,7 @@ final class Timetables {
         flow.sleep(NAP);
         return flow.peek(RESULTS).isPresent() ? cue : -cue;
       }
-      case RACE, LATE_RACE -> {
+      case RACE, LATE_RACE, DUEL -> {
         long early = step.verb() == Verb.RACE ? 0 : flow.read(channel).cents();
         var asked = flow.privateChannel(Amount.class);
         var asker =
@@ -87,7 +89,11 @@ final class Timetables {
                 branch -> {
                   long cue = early == 0 ? branch.tryRead(channel).orElseThrow().cents() : early;
                   branch.put(asked, new Amount(cue));
-                  branch.call(ASK, new Amount(100 * number + cue));
+                  if (step.verb() == Verb.DUEL) {
+                    branch.sleep(cue % 2 == 0 ? NAP.dividedBy(4) : NAP.multipliedBy(2));
+                  } else {
+                    branch.call(ASK, new Amount(100 * number + cue));
+                  }
                 });
         var timer =
             flow.spawn(

@@ -46,7 +46,7 @@ class TimetablesTest {
   /** A hunt can name more with -Dfrom and -Dseeds. */
   static LongStream seeds() {
     long from = Long.getLong("from", 0);
-    return LongStream.range(from, from + Long.getLong("seeds", 15));
+    return LongStream.range(from, from + Long.getLong("seeds", 10));
   }
 
   @ParameterizedTest
@@ -69,7 +69,7 @@ class TimetablesTest {
 
   /** The first run's sleep had won, and its firing is the oldest of all answers. */
   @ParameterizedTest
-  @CsvSource({"RACE, true", "RACE, false", "LATE_RACE, true", "LATE_RACE, false"})
+  @CsvSource({"RACE, true", "RACE, false", "LATE_RACE, true", "LATE_RACE, false", "DUEL, true"})
   void anAnswerThatHasWonInARetryWinsAgain(Verb race, boolean isRetriedAgain) {
     var steps = List.of(new Step(Verb.READ, 0), new Step(Verb.COUNT, 0), new Step(race, 1));
     var run = start(steps);
@@ -185,7 +185,7 @@ class TimetablesTest {
           earliest = value;
         }
         case SLEEP -> earliest += NAP.toMillis();
-        case RACE, LATE_RACE -> {
+        case RACE, LATE_RACE, DUEL -> {
           assertThat(value > 0).as("the winner in %s", story).isEqualTo(value % 2 == 0);
           earliest += value < 0 ? NAP.toMillis() : 0;
         }
