@@ -71,6 +71,7 @@ public final class MemoryLoop implements Loop {
   private long originMillis;
   private long suspendedMillis;
   private long lagMillis;
+  private double use = 1;
   private long offloadMillis = 1;
   private long tasksBegun;
   private boolean inTask;
@@ -203,5 +204,15 @@ public final class MemoryLoop implements Loop {
   @Override
   public long lagMillis() {
     return Math.max(lagMillis, processor == null ? 0 : processor.lagMillis());
+  }
+
+  /** Below 1, the loop's lag has other causes than its own work, such as waits for a core. */
+  public void setUse(double use) {
+    this.use = use;
+  }
+
+  @Override
+  public double use() {
+    return use;
   }
 }

@@ -61,6 +61,11 @@ public interface Loop {
   /** How long tasks have recently had to wait to be run, which measures overload. */
   long lagMillis();
 
+  /** The part of its time in which the loop has lately been computing, from 0 to 1. */
+  default double use() {
+    return 1;
+  }
+
   /**
    * Whether the node's lanes have so little time to spare that larger batches shorten its waits.
    */

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LaneSchedulerTest {
   private static final Budgets BUDGETS = Budgets.DEFAULT;
@@ -51,6 +53,19 @@ class LaneSchedulerTest {
     loop.runFor(700);
     assertThat(started).as("sooner than at its first share, since that grows").hasSize(1_002);
     assertThat(refused).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "5, 1, false", "8, 0.5, true", "30, 0.5, false", "30, 0.05, false"})
+  void theLimitFollowsTheLagThatTheLaneItselfCauses(long lagMillis, double use, boolean grows) {
+    int resting = scheduler.limit();
+    loop.setLagMillis(lagMillis);
+    loop.setUse(use);
+    for (int i = 0; i < 5_000; i++) {
+      offer(Priority.START, ++flows, "start", 100);
+    }
+    loop.runFor(200);
+    assertThat(Integer.signum(scheduler.limit() - resting)).isEqualTo(grows ? 1 : -1);
   }
 
   @Test

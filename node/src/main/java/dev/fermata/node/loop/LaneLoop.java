@@ -45,6 +45,8 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   private final Queue<Runnable> lateTasks = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
+  private final ThreadUse use = new ThreadUse();
+
   private boolean turnIsDue;
   private boolean sleepIsDue;
   private long wokeAtNanos = System.nanoTime();
@@ -211,6 +213,7 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
           long lateness = Math.max(0, millis() - NANOSECONDS.toMillis(due));
           lagMillis = Math.min(lateness, lastLateness);
           lastLateness = lateness;
+          use.sample();
           probeLag();
         };
     thread.schedule(() -> soon(arrive), due - now, NANOSECONDS);
@@ -219,6 +222,11 @@ public final class LaneLoop implements Loop, ConnectionLoop, Executor {
   @Override
   public long lagMillis() {
     return lagMillis;
+  }
+
+  @Override
+  public double use() {
+    return use.value();
   }
 
   @Override

@@ -4,8 +4,12 @@ import dev.fermata.core.port.timing.AdmissionTimings;
 
 /**
  * An adaptive limit on a lane's work in progress. At each step it shrinks by a tenth if the event
- * loop's lag is over its target. It grows by a tenth if it has delayed work while the lag was under
- * half the target.
+ * loop's own lag is over its target. It grows by a tenth if it has delayed work while that lag was
+ * under the target.
+ *
+ * <p>Only the lane's time is worth protecting. A lane that computes for half of its time is late
+ * mostly because it waits for a core, and its work in progress mostly waits for the network. A
+ * lower limit would cure neither, and would refuse starts that it has time for.
  *
  * <p>A limit on the rate of starts oscillates, since half of a purchase's cost comes a second after
  * its start. A limit on work in progress does not: when the commits come, they use the capacity and
@@ -20,6 +24,9 @@ final class ConcurrencyLimit {
 
   /** A shared lane gives up large batches of writes for short turns, so its floor is lower. */
   private static final int SHARED_FLOORS_IN_A_FLOOR = 8;
+
+  /** A lane that is late at a lower use may be blocked by its own work, as on reads from disk. */
+  private static final double LEAST_USE = 0.5;
 
   private final Budgets budgets;
   private final AdmissionTimings timings;
@@ -50,19 +57,21 @@ final class ConcurrencyLimit {
   /**
    * Adjusts the limit if a step is due, and returns whether one was.
    *
+   * @param use the part of its time in which the lane computes
    * @param shared whether several namespaces use the lane
    */
-  boolean step(long now, long lagMillis, boolean shared) {
+  boolean step(long now, long lagMillis, double use, boolean shared) {
     long steps = (now - steppedAt) / timings.limitStepMillis;
     if (steps == 0) {
       return false;
     }
     long target = shared ? Math.ceilDiv(timings.sharedLagMicros, 1_000) : timings.targetLagMillis;
     int floor = Math.ceilDiv(budgets.minLimit(), shared ? SHARED_FLOORS_IN_A_FLOOR : 1);
-    if (lagMillis > target) {
+    long ownLag = ownLagMillis(lagMillis, use);
+    if (ownLag > target) {
       limit /= CHANGE;
     } else if (heldWorkBack) {
-      limit = lagMillis < Math.max(1, target / 2) ? limit * CHANGE : limit;
+      limit = ownLag < target ? limit * CHANGE : limit;
     } else {
       double kept = StrictMath.pow(1 - RELAXATION, (double) steps);
       limit = budgets.idleLimit() + (limit - budgets.idleLimit()) * kept;
@@ -71,5 +80,14 @@ final class ConcurrencyLimit {
     steppedAt = now;
     heldWorkBack = false;
     return true;
+  }
+
+  /**
+   * The use counts twice: as the chance that a task finds the lane at work, and as the part of its
+   * wait in which the lane computes. See journal/the-lanes-limit.md.
+   */
+  private static long ownLagMillis(long lagMillis, double use) {
+    double counted = Math.max(use, LEAST_USE);
+    return Math.round(lagMillis * counted * counted);
   }
 }

@@ -179,7 +179,7 @@ public final class Door {
     public void sent(boolean isTransaction) {
       int earned = isTransaction ? EARLY_REFUSALS_FOR_A_TRANSACTION : EARLY_REFUSALS_FOR_A_WORKFLOW;
       earlyRefusals = Math.min(earlyRefusals + earned, waiting.size());
-      if (!isTransaction && loop.lagMillis() <= timings.targetLagMillis) {
+      if (!isTransaction && loop.lagMillis() <= timings.lateLaneMillis) {
         spareRefusals = Math.min(spareRefusals + SPARE_REFUSALS_FOR_A_WORKFLOW, waitingStarts);
       }
       forgetOldStarts();

@@ -372,7 +372,7 @@ public final class LaneScheduler {
   }
 
   private void followLimit(long now) {
-    if (limit.step(now, loop.lagMillis(), shares.areSeveralInUse())) {
+    if (limit.step(now, loop.lagMillis(), loop.use(), shares.areSeveralInUse())) {
       followCommitWait(now);
       shares.noteBusy(
           (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());

@@ -15,10 +15,13 @@ public final class AdmissionTimings extends TimingGroup {
   public final long limitStepMillis = vary(25);
 
   /**
-   * The lag above which the limit shrinks. A commit waits for some twenty turns of the event loop,
-   * so each must be short.
+   * The lag of a full lane above which the limit shrinks. A commit waits for some twenty turns of
+   * the event loop, so each must be short, and longer ones get no more done.
    */
-  public final long targetLagMillis = vary(8);
+  public final long targetLagMillis = vary(3);
+
+  /** A lane that is later than this has no time to spare for early refusals. */
+  public final long lateLaneMillis = 3 * targetLagMillis;
 
   /** The target lag while several namespaces use the lane. Each waits for the others' turns too. */
   public final long sharedLagMicros = timeSliceMicros;

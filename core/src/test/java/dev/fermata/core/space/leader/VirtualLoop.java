@@ -18,10 +18,20 @@ public final class VirtualLoop implements Loop {
   private final Random random;
   private long now;
   private long lagMillis;
+  private double use = 1;
   private boolean busy;
 
   public VirtualLoop(long seed) {
     random = new Random(seed);
+  }
+
+  public void setUse(double use) {
+    this.use = use;
+  }
+
+  @Override
+  public double use() {
+    return use;
   }
 
   public void setLagMillis(long millis) {
