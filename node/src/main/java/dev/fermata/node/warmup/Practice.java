@@ -62,7 +62,7 @@ final class Practice implements AutoCloseable {
           var cluster = new PracticeCluster(loop, parts);
           var port = new PracticePort(cluster.gateways());
           var load = new PracticeLoad(loop, listen(port), port.secrets(), () -> onEnd(cluster));
-          cluster.open("h2c://" + listen(load), load::start);
+          cluster.open("h2c://" + listen(load) + load.servicePath(), load::start);
         });
   }
 

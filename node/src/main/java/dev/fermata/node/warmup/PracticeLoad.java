@@ -1,6 +1,7 @@
 package dev.fermata.node.warmup;
 
 import static dev.fermata.core.port.Invariants.invariant;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.CallTransport;
@@ -13,12 +14,18 @@ import dev.fermata.node.calls.HttpCallTransport;
 import dev.fermata.node.calls.ServiceCredentials;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.util.AsciiString;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Clients that book tickets over HTTP, one after another, and the service that they need. */
+/**
+ * Clients that book tickets over HTTP, one after another, and the service that they need. The
+ * service posts to the cluster whatever token it is given, so it has a secret path.
+ */
 final class PracticeLoad implements Request.Handler {
   private static final AsciiString TOKEN = AsciiString.cached("fermata-reply-token");
   private static final int CLIENTS = 64;
@@ -29,6 +36,7 @@ final class PracticeLoad implements Request.Handler {
   private static final long RETRY_MILLIS = 50;
   private static final int OK = 200;
   private static final int ACCEPTED = 202;
+  private static final int NOT_FOUND = 404;
   private static final int GONE = 410;
   private static final int BUSY = 429;
 
@@ -40,6 +48,7 @@ final class PracticeLoad implements Request.Handler {
   private final List<String> secrets;
   private final HttpCallTransport http;
   private final BooleanSupplier onEnd;
+  private final String servicePath = "/" + UUID.randomUUID();
   private int started;
 
   /** {@code onEnd} is told of each booking's end, and says whether to make another. */
@@ -49,6 +58,10 @@ final class PracticeLoad implements Request.Handler {
     this.address = address;
     this.secrets = secrets;
     this.http = new HttpCallTransport(loop, ServiceCredentials.NONE, SOCKETS);
+  }
+
+  String servicePath() {
+    return servicePath;
   }
 
   void start() {
@@ -130,6 +143,12 @@ final class PracticeLoad implements Request.Handler {
   /** A price comes in the response, and a consent later. */
   @Override
   public Request.Body begin(Request request) {
+    byte[] secret = servicePath.getBytes(UTF_8);
+    byte[] named = Arrays.copyOf(request.target().getBytes(UTF_8), secret.length);
+    if (!MessageDigest.isEqual(secret, named)) {
+      refuse(request, NOT_FOUND);
+      return Request.Body.IGNORED;
+    }
     boolean asksForPrice = request.target().endsWith("price");
     var token = String.valueOf(request.header(TOKEN));
     return new Request.Body() {

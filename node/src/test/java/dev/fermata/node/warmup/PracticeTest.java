@@ -8,6 +8,7 @@ import dev.fermata.http.Request;
 import dev.fermata.http.Server;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.security.AuditLogs;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,10 +66,7 @@ class PracticeTest {
     var port = new PracticePort(List.of(teapot));
     try (var threads = new Threads(1, Throwable::printStackTrace);
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      var server = new Server(threads.loops().getFirst(), port, null, Server.Limits.of(8));
-      var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      int number = Port.open(threads.acceptor(), anyPort, List.of(server)).getPort();
-      var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + number + "/v1/map"));
+      var request = HttpRequest.newBuilder(URI.create(serve(threads, port) + "/v1/map"));
       var header = PracticePort.SECRET.toString();
 
       assertThat(statusOf(http, request)).isEqualTo(404);
@@ -76,6 +74,25 @@ class PracticeTest {
       assertThat(statusOf(http, request.setHeader(header, port.secrets().getFirst())))
           .isEqualTo(418);
     }
+  }
+
+  @Test
+  void itsServiceAnswersOnlyUnderItsSecretPath() throws Exception {
+    try (var threads = new Threads(1, Throwable::printStackTrace);
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var load = new PracticeLoad(threads.loops().getFirst(), "unused", List.of(), () -> false);
+      var url = serve(threads, load);
+
+      assertThat(statusOf(http, HttpRequest.newBuilder(URI.create(url + "/price")))).isEqualTo(404);
+      var secret = URI.create(url + load.servicePath() + "/price");
+      assertThat(statusOf(http, HttpRequest.newBuilder(secret))).isEqualTo(200);
+    }
+  }
+
+  private static String serve(Threads threads, Request.Handler handler) throws IOException {
+    var server = new Server(threads.loops().getFirst(), handler, null, Server.Limits.of(8));
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return "http://127.0.0.1:" + Port.open(threads.acceptor(), anyPort, List.of(server)).getPort();
   }
 
   private static int statusOf(HttpClient http, HttpRequest.Builder request) throws Exception {
