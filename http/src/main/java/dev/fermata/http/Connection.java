@@ -120,4 +120,8 @@ final class Connection {
         "its unread responses and unfinished requests held " + heldBytes + " bytes");
     Netty.closeAtOnce(channel);
   }
+
+  void close() {
+    Netty.closeAtOnce(channel);
+  }
 }

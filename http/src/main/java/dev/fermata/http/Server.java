@@ -15,6 +15,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -154,6 +155,11 @@ public final class Server {
       handler.gaveUp(Abuse.TOO_MANY_STRANGERS);
     }
     serve(channel, next -> pipeline.addBefore(LAST, null, next));
+  }
+
+  /** Closes every connection, whatever it waits for. Call it on the server's own thread. */
+  public void closeConnections() {
+    List.copyOf(connections).forEach(Connection::close);
   }
 
   private boolean isFull() {

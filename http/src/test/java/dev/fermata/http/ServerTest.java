@@ -47,11 +47,12 @@ class ServerTest implements Request.Handler {
   private final LinkedBlockingQueue<Request> held = new LinkedBlockingQueue<>();
   private final Semaphore cuts = new Semaphore(0);
   private final Vertx client = Vertx.vertx();
+  private final Server server =
+      new Server(ConnectionLoop.on(loop), this, null, Server.Limits.of(3));
   private final int port;
 
   ServerTest() throws IOException {
-    var servers = List.of(new Server(ConnectionLoop.on(loop), this, null, Server.Limits.of(3)));
-    port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), servers).getPort();
+    port = Port.open(loop, new InetSocketAddress("127.0.0.1", 0), List.of(server)).getPort();
   }
 
   @AfterEach
@@ -100,6 +101,17 @@ class ServerTest implements Request.Handler {
   private static void answer(Request request, int status, CharSequence text) {
     var body = ByteString.copyFromUtf8(text.toString());
     request.respond(new Response(status, "text/plain", List.of(), body));
+  }
+
+  @Test
+  void closingItsConnectionsEndsARequestThatIsHeld() throws Exception {
+    try (var socket = send("GET / HTTP/1.1\r\nHost: here\r\n\r\n")) {
+      var request = held.take();
+      assertThat(loop.submit(request::isAbandoned).get()).isFalse();
+
+      loop.submit(server::closeConnections).sync();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   private Socket send(String bytes) throws IOException {

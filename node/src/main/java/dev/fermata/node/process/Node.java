@@ -70,6 +70,7 @@ import org.slf4j.LoggerFactory;
 final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long MAX_HAND_OVER_MILLIS = 4_000;
+  private static final long MAX_HANG_UP_MILLIS = 100;
 
   /** The pause between scrubs, so that a small folder is not read continuously. */
   private static final Duration BETWEEN_SCRUBS = Duration.ofSeconds(20);
@@ -91,6 +92,11 @@ final class Node {
   private final Containment containment;
   private final StoreClients stores = new StoreClients();
   private final List<Lane> lanes = new ArrayList<>();
+
+  /** One for each lane. There are none for replies unless those have a port of their own. */
+  private final List<Server> servers = new ArrayList<>();
+
+  private final List<Server> replyServers = new ArrayList<>();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
   private @Nullable HttpCallTransport lastCallTransport;
 
@@ -260,8 +266,6 @@ final class Node {
   }
 
   private void serve(InetAddress own, Meters meters) throws IOException {
-    var servers = new ArrayList<Server>();
-    var replyServers = new ArrayList<Server>();
     int replySockets = options.replyAddress == null ? 0 : shareOfSockets() / 2;
     var memory = new RequestMemory(nodeState.memory(), lanes.size());
     meters.watch(nodeState.memory());
@@ -377,12 +381,36 @@ final class Node {
     await(
         MAX_REPLICA_STOP_MILLIS,
         IntStream.range(0, lanes.size()).mapToObj(i -> on(i, lanes.get(i)::stopReplicas)));
+    hangUpOnClients();
     auditLogs.flush();
     if (tracing != null) {
       tracing.flush();
     }
     LOG.info("{} stops", options.id);
     Logging.flush();
+  }
+
+  /**
+   * Sends clients to other nodes now. The JVM takes 300 ms to exit, in which their connections
+   * would stay open and get no answer.
+   */
+  private void hangUpOnClients() {
+    var _ =
+        threads
+            .acceptor()
+            .shutdownGracefully(0, 0, MILLISECONDS)
+            .awaitUninterruptibly(MAX_HANG_UP_MILLIS);
+    await(
+        MAX_HANG_UP_MILLIS,
+        IntStream.range(0, lanes.size()).mapToObj(i -> on(i, done -> hangUp(i, done))));
+  }
+
+  private void hangUp(int lane, Runnable done) {
+    servers.get(lane).closeConnections();
+    if (!replyServers.isEmpty()) {
+      replyServers.get(lane).closeConnections();
+    }
+    done.run();
   }
 
   private CompletableFuture<Boolean> on(int lane, Consumer<Runnable> task) {
