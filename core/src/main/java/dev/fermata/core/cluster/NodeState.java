@@ -308,7 +308,7 @@ public final class NodeState {
         .map(NodeInfo::getPeer);
   }
 
-  boolean isWarming() {
+  public boolean isWarming() {
     return warming;
   }
 

@@ -84,24 +84,34 @@ public final class LanePinning {
   }
 
   /**
-   * Starts a thread that places this process's threads. It does so only on Linux.
+   * What the placement needs to know of its node.
    *
+   * @param cores its share of the machine's
+   * @param warmsUpBesideOthers whether it shares the machine, and has yet to become ready
    * @param sharedFolder gives a folder that the nodes of this machine share
    */
-  public static void start(
-      List<LaneLoop> lanes, BooleanSupplier isBusy, Callable<Path> sharedFolder) {
+  public record Owner(
+      int cores,
+      BooleanSupplier warmsUpBesideOthers,
+      BooleanSupplier isBusy,
+      Callable<Path> sharedFolder) {}
+
+  /** Starts a thread that places this process's threads. It does so only on Linux. */
+  public static void start(List<LaneLoop> lanes, Owner owner) {
     if (Libc.isLinux()) {
-      Thread.ofPlatform().daemon().name("pinning").start(() -> run(lanes, isBusy, sharedFolder));
+      Thread.ofPlatform().daemon().name("pinning").start(() -> run(lanes, owner));
     }
   }
 
-  private static void run(
-      List<LaneLoop> lanes, BooleanSupplier isBusy, Callable<Path> sharedFolder) {
+  private static void run(List<LaneLoop> lanes, Owner owner) {
+    var isBusy = owner.isBusy();
     try {
-      while (!isBusy.getAsBoolean()) {
-        Thread.sleep(PERIOD);
-      }
-      var pinning = new LanePinning(new LinuxMachine(lanes, sharedFolder.call().resolve("cores")));
+      sleepUntil(() -> isBusy.getAsBoolean() || owner.warmsUpBesideOthers().getAsBoolean());
+      var machine = new LinuxMachine(lanes, owner.sharedFolder().call().resolve("cores"));
+      new WarmupCores(machine, owner.cores()).confineWhile(owner.warmsUpBesideOthers());
+      sleepUntil(isBusy);
+      var _ = machine.worstWait(); // The waits of the warm-up must not count.
+      var pinning = new LanePinning(machine);
       while (true) {
         Thread.sleep(PERIOD);
         try {
@@ -112,6 +122,12 @@ public final class LanePinning {
       }
     } catch (Exception | OutOfMemoryError refusal) {
       LOG.info("The lanes are not pinned to cores: {}", refusal.toString());
+    }
+  }
+
+  private static void sleepUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(PERIOD);
     }
   }
 

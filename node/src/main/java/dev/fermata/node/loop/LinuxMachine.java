@@ -72,7 +72,6 @@ final class LinuxMachine implements LanePinning.Machine {
       throw new IOException("/proc belongs to another namespace");
     }
     lanes = loops.stream().map(loop -> supplyAsync(LinuxMachine::thisThread, loop).join()).toList();
-    var _ = worstWait();
     claims = new CoreClaims(claimsFile);
   }
 

@@ -177,11 +177,14 @@ final class Node {
     if (options.cores() > lanes.size()) {
       LanePinning.start(
           threads.loops(),
-          isBusy,
-          () -> {
-            PrivateFolders.createOrVerify(PrivateFolders.inSharedMemory());
-            return PrivateFolders.inSharedMemory();
-          });
+          new LanePinning.Owner(
+              options.cores(),
+              () -> options.neighbours > 0 && nodeState.isWarming(),
+              isBusy,
+              () -> {
+                PrivateFolders.createOrVerify(PrivateFolders.inSharedMemory());
+                return PrivateFolders.inSharedMemory();
+              }));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fermata.node.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +87,23 @@ class LanePinningTest {
     assertThat(machine.others).containsExactly(3);
 
     pinning.step(false);
+    assertUnpinned();
+  }
+
+  @Test
+  void aNodeThatWarmsUpKeepsToItsShareOnceANeighbourHasPinnedItsLanes() throws Exception {
+    var claims = List.of(List.<Integer>of(), List.of(0), List.<Integer>of()).iterator();
+    var placed = new ArrayList<Set<Integer>>();
+    new WarmupCores(machine, 2)
+        .confineWhile(
+            () -> {
+              placed.add(machine.others);
+              boolean warmsUp = claims.hasNext();
+              machine.claimed = warmsUp ? claims.next() : List.of();
+              return warmsUp;
+            });
+
+    assertThat(placed).containsExactly(ALL, ALL, Set.of(1, 2), Set.of(0, 1));
     assertUnpinned();
   }
 
