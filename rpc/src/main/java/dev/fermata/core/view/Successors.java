@@ -51,12 +51,23 @@ public final class Successors {
     return plan.choose(group, leader);
   }
 
-  /** The groups that prefer one of these leaders, the heaviest first. */
+  /**
+   * The groups that prefer one of these leaders, the heaviest first. Of equal ones, that which can
+   * go to the emptiest lane is first, or the others might fill that lane's node.
+   */
   private Stream<Integer> leadsOf(Predicate<String> leaders) {
     return IntStream.range(0, view.getGroupsCount())
         .filter(group -> leaders.test(view.getGroups(group).getPreferredLeader()))
         .boxed()
-        .sorted(comparingInt(group -> -weight(group)));
+        .sorted(comparingInt((Integer group) -> -weight(group)).thenComparingInt(this::leastLoad));
+  }
+
+  /** The load of the emptiest lane that could take this group from its preferred leader. */
+  private int leastLoad(int group) {
+    return candidates(group, view.getGroups(group).getPreferredLeader())
+        .mapToInt(node -> laneLoads.getOrDefault(laneOf(group, node), 0))
+        .min()
+        .orElse(0);
   }
 
   private void passOn(int group) {
