@@ -177,6 +177,13 @@ final class MassApproval implements Scenario {
     var figures = Figures.of(history, rush);
     Seconds.say(Figures.dueIn(history, rush), rush, Figures::answerToAck, card);
     card.note("bystandersMs", figures.answerToAck());
+    card.note("bystandersFirstCallMs", figures.submitToFirstCall());
+    card.note(
+        "bystandersReceiptMs",
+        Latency.of(
+            Figures.dueIn(history, rush).stream()
+                .flatMap(it -> it.replies().stream())
+                .mapToLong(it -> it.endedAt() - it.sentAt())));
     card.atMost("bystandersP99Ms", figures.answerToAck().p99(), BYSTANDER_P99_MILLIS);
     card.atMost(
         "bystandersRefusedShare",

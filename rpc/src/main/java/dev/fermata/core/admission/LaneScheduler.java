@@ -79,6 +79,7 @@ public final class LaneScheduler {
   final Task.Line inProgress = new Task.Line();
   private BooleanSupplier isAShardDown = () -> false;
   private long lastLapseAt;
+  private long crowdedAt;
   private double commitWaitMillis;
   private long commitWaitAt;
   private long lastCommitWait;
@@ -98,6 +99,7 @@ public final class LaneScheduler {
     this.budgets = budgets;
     this.limit = new ConcurrencyLimit(budgets, timings, loop.millis());
     this.lastLapseAt = loop.millis() - timings.permitMillis;
+    this.crowdedAt = lastLapseAt;
     this.commitWaitAt = loop.millis();
     this.refusals = new Refusals(lane, loop, monitor);
     this.shares = new Shares(loop);
@@ -297,6 +299,21 @@ public final class LaneScheduler {
   /** Whether answers come faster than this lane records them. */
   public boolean isBehindOnAnswers() {
     return answerDelayMillis() > timings.answerQueueMillis;
+  }
+
+  /**
+   * Whether sleepers' answers have lately come in a crowd. Senders with a bounded pool keep the
+   * queue to themselves, so the lane can be full of their answers and yet never be behind.
+   */
+  public boolean hasACrowdOfAnswers() {
+    return loop.millis() - crowdedAt < timings.permitMillis;
+  }
+
+  /** Notes how many of the sleepers' answers wait or are in progress. */
+  void noteAnswersOfSleepers(int underWay) {
+    if (2 * underWay > budgets.minLimit()) {
+      crowdedAt = loop.millis();
+    }
   }
 
   public int limit() {

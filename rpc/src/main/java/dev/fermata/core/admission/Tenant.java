@@ -154,7 +154,11 @@ public final class Tenant {
   }
 
   private void add(Task task) {
-    task.flow.queue.add(task);
+    var queue = task.flow.queue;
+    queue.add(task);
+    if (queue.priority == Priority.ANSWER && team != null && this == team.sleepers) {
+      lane.noteAnswersOfSleepers(queue.size() + queue.inProgress());
+    }
     lane.waiting++;
     if (waitingTasks++ == 0) {
       lane.tenants.add(this);
@@ -198,10 +202,14 @@ public final class Tenant {
   }
 
   /**
-   * The sleepers' shares come to half of the limit. They shrink while more resumes wait than may be
-   * in progress, so that a crowd waits with its senders, and not between receipt and ack.
+   * The sleepers' answers may fill twice the limit, since most of them wake nobody. They make way
+   * as soon as a resume waits, and nearly stop while more wait than may be in progress. So a crowd
+   * waits with its senders, and not between receipt and ack.
    */
   private double sharesOfSleepers() {
+    if (queue(Priority.RESUME).size() == 0) {
+      return 16;
+    }
     return resumesPileUp() ? 1 / 4.0 : 4;
   }
 

@@ -50,6 +50,18 @@ class MassAnswersTest {
   }
 
   @Test
+  void theyAlsoDoSoIfTheQueueIsAtTheSender() {
+    var crowd = park("w", 1_000, 4, 4, DAY);
+    cluster.onProposal(
+        it -> appends += it instanceof Command command && command.getHome().hasAppend() ? 1 : 0);
+
+    answerVoterByVoter(48);
+
+    assertThat(results(crowd)).containsOnly("4");
+    assertThat(appends).isLessThan(crowd.size() * 3 / 2);
+  }
+
+  @Test
   void oneThatNeedsNoMoreAnswersStillEndsDuringTheRush() {
     var crowd = park("w", 3_000, 4, 4, DAY);
     var content = park("content", 1, 2, 1, DAY).getFirst();

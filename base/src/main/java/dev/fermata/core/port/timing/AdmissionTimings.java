@@ -64,6 +64,9 @@ public final class AdmissionTimings extends TimingGroup {
   /** A workflow that began longer ago than this is served apart from those that just began. */
   public final long sleeperMillis = doorWaitMillis;
 
+  /** For how long a crowd's answers may keep such workflows asleep, while they expect more. */
+  public final long rushMillis = 6 * sleeperMillis;
+
   /** The ages of posted answers are averaged over this long, or longer if they are few. */
   public final long postRoundMillis = startQueueMillis;
 

@@ -118,9 +118,8 @@ public final class HomeLeader implements Home.Listener {
             workerPool,
             router.pinger(),
             loop,
-            lane.memory(),
+            lane,
             () -> Outages.shardGroups(router).findAny().isPresent(),
-            lane::isBehindOnAnswers,
             coordinator::hasRoomAt,
             this::watchAgain);
     slices = new Slices(loop, lane, shard);

@@ -3,7 +3,6 @@ package dev.fermata.core.home.scheduling;
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
-import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.home.tables.SuspendedIndex;
 import dev.fermata.core.home.tables.SuspendedIndex.Due;
 import dev.fermata.core.tuple.FairLines;
@@ -31,27 +30,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each workflow that was left out is visited by the current pass or by the next.
  */
 final class Backlog {
-  /** The line of those that wait for room to run. The others are numbered by a shard. */
-  static final int TO_RUN = -1;
-
   /**
-   * The line of those that gather more answers, as in interrupt coalescing. Waking a workflow costs
-   * a replay and an append, several times what recording an answer does. So while its lane is
-   * behind on answers, it is woken only by the last that it expects, or by a failure or a timeout.
-   * Its program may need no more, so this line moves too. See journal/mass-approval.md.
+   * The line of those that wait for room to run. Those of {@link Gathering} have lower numbers, and
+   * the others that of a shard.
    */
-  static final int GATHERING = -2;
+  static final int TO_RUN = -1;
 
   /** About what a workflow costs from when a new leader wakes it until it is deferred again. */
   private static final int ENTRY_BYTES = 1 << 10;
 
   /** A line gives back this many workflows at once, or this many bytes and one workflow. */
-  private static final int MAX_RELEASED = 256;
+  static final int MAX_RELEASED = 256;
 
   private static final int MAX_RELEASED_BYTES = 4 << 20;
-
-  /** This takes about a twentieth of a tick. It doubles with each in which the lane keeps up. */
-  private static final int GATHERERS_IN_A_BUSY_TICK = 16;
 
   private static final int PAGE = 1_024;
 
@@ -68,7 +59,7 @@ final class Backlog {
 
   private final WorkflowTable workflows;
   private final Assignments assignments;
-  private final BooleanSupplier isBehindOnAnswers;
+  private final Gathering gathering;
   private final IntPredicate hasRoomToCommit;
   private final Consumer<String> watchAgain;
   private final MemoryBudget.Account memory;
@@ -76,7 +67,6 @@ final class Backlog {
 
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<Integer, FairLines<String>> lines = new TreeMap<>();
-  private int gatherersInATick = GATHERERS_IN_A_BUSY_TICK;
 
   /** By type, the bytes that were left out before the current pass, and that it has not visited. */
   private Map<String, Long> unvisited = new HashMap<>();
@@ -94,12 +84,12 @@ final class Backlog {
       WorkflowTable workflows,
       Assignments assignments,
       MemoryBudget budget,
-      BooleanSupplier isBehindOnAnswers,
+      Gathering gathering,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
     this.workflows = workflows;
     this.assignments = assignments;
-    this.isBehindOnAnswers = isBehindOnAnswers;
+    this.gathering = gathering;
     this.hasRoomToCommit = hasRoomToCommit;
     this.watchAgain = watchAgain;
     this.memory = budget.open(MemoryBudget.Use.DEFERRED_WORKFLOWS);
@@ -184,9 +174,7 @@ final class Backlog {
 
   /** Whether the workflow is better left asleep, even with so many more answers. */
   boolean letsGather(WorkflowState workflow, int arriving) {
-    return isBehindOnAnswers.getAsBoolean()
-        && workflow.phase() instanceof Phase.Parked
-        && workflow.calls().isGathering(arriving)
+    return gathering.suits(workflow, arriving)
         && !assignments.has(workflow.id())
         && !memory.isHalfSpent();
   }
@@ -218,14 +206,12 @@ final class Backlog {
 
   /** Removes some of the oldest of each line that may move, and hands them over. Once a tick. */
   void release(Consumer<Entry> wake) {
-    gatherersInATick =
-        isBehindOnAnswers.getAsBoolean()
-            ? GATHERERS_IN_A_BUSY_TICK
-            : Math.min(2 * gatherersInATick, MAX_RELEASED);
+    gathering.tick();
     lines.forEach(
         (line, waiting) -> {
           long bytes = 0;
-          int left = Math.min(waiting.size(), line == GATHERING ? gatherersInATick : MAX_RELEASED);
+          int most = Gathering.hasLine(line) ? gathering.wokenFrom(line) : MAX_RELEASED;
+          int left = Math.min(waiting.size(), most);
           for (; left > 0 && bytes < MAX_RELEASED_BYTES && hasRoom(line); left--) {
             var entry = Objects.requireNonNull(entries.get(waiting.poll()));
             remove(entry.workflow);

@@ -1,11 +1,10 @@
 package dev.fermata.core.home.scheduling;
 
-import static dev.fermata.core.home.scheduling.Backlog.GATHERING;
 import static dev.fermata.core.home.scheduling.Backlog.TO_RUN;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.Flows;
-import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.home.scheduling.Assignments.Assignment;
 import dev.fermata.core.home.state.HistoryPages;
 import dev.fermata.core.home.state.WorkflowState;
@@ -60,6 +59,7 @@ public final class WorkflowScheduler implements LeaderTask {
   private final Map<String, Integer> workers = new LinkedHashMap<>();
 
   private final BooleanSupplier isAShardMissing;
+  private final Gathering gathering;
   private final Backlog backlog;
 
   private long readBytes;
@@ -76,15 +76,15 @@ public final class WorkflowScheduler implements LeaderTask {
       WorkerPool workerPool,
       Pinger pinger,
       Loop loop,
-      MemoryBudget budget,
+      LaneScheduler lane,
       BooleanSupplier isAShardMissing,
-      BooleanSupplier isBehindOnAnswers,
       IntPredicate hasRoomToCommit,
       Consumer<String> watchAgain) {
     this.isAShardMissing = isAShardMissing;
-    this.assignments = new Assignments(budget);
+    this.assignments = new Assignments(lane.memory());
+    this.gathering = new Gathering(lane, loop);
     this.backlog =
-        new Backlog(workflows, assignments, budget, isBehindOnAnswers, hasRoomToCommit, watchAgain);
+        new Backlog(workflows, assignments, lane.memory(), gathering, hasRoomToCommit, watchAgain);
     this.workflows = workflows;
     this.workerPool = workerPool;
     this.pinger = pinger;
@@ -169,8 +169,7 @@ public final class WorkflowScheduler implements LeaderTask {
   }
 
   public boolean isSleeper(WorkflowState workflow) {
-    long ageMillis = loop.wallMillis() - workflow.start().getWallMillis();
-    return ageMillis > loop.timings().admission().sleeperMillis;
+    return gathering.isSleeper(workflow);
   }
 
   /** Null unless the workflow is assigned. */
@@ -234,9 +233,8 @@ public final class WorkflowScheduler implements LeaderTask {
     } else if (mustWait(workflow)) {
       deferRun(workflow, readAgain);
     } else if (!readAgain && mayGather(workflow, 0)) {
-      backlog.add(
-          new Backlog.Entry(
-              workflow.id(), StartGates.typeOf(workflow.start()), GATHERING, 0, false));
+      var type = StartGates.typeOf(workflow.start());
+      backlog.add(new Backlog.Entry(workflow.id(), type, gathering.lineOf(workflow), 0, false));
     } else {
       wake(workflow, readAgain);
     }

@@ -94,6 +94,11 @@ public final class CallTable {
     return entries.get(call);
   }
 
+  /** How many calls, timers and memos it has. */
+  public int size() {
+    return entries.size();
+  }
+
   public boolean has(ByteString call) {
     return find(call) != null;
   }
@@ -123,7 +128,7 @@ public final class CallTable {
    */
   public boolean isGathering(int arriving) {
     return !isSending()
-        && open.stream().filter(entry -> entry.delivery != null).count() > arriving
+        && AwaitedPost.countIn(this) > arriving
         && answers.unseen().stream().allMatch(CallEntry::hasServicesValue);
   }
 
