@@ -35,6 +35,7 @@ final class PulledBacklog implements Scenario {
       services.replaceAll((_, _) -> PulledServices.ADDRESS);
       rig.deploy(Example.TIDEWELL, services, Map.of());
       var empty = rig.processes().memory();
+      long emptyDiskBytes = rig.processes().diskBytes();
 
       int size = terms.scaled(CROWD);
       double calls = (double) size * CALLS;
@@ -50,6 +51,7 @@ final class PulledBacklog implements Scenario {
       var full = rig.processes().memory();
       card.note("liveHeapMiB", (full.liveBytes() - empty.liveBytes()) >> 20);
       card.note("liveHeapPerCall", (full.liveBytes() - empty.liveBytes()) / calls);
+      card.note("diskPerCall", (rig.processes().diskBytes() - emptyDiskBytes) / calls);
 
       long cameAt = crowd.watched().release();
       var access = new NodeAccess(rig.credentials().authority(), rig.credentials().token());
