@@ -18,6 +18,7 @@ import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.PulledServices;
@@ -215,6 +216,14 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     var service = service(name);
     service.earliestDue[section.ordinal()] = Math.min(service.earliestDue[section.ordinal()], due);
     dispatchSoon(service);
+  }
+
+  @Override
+  public void held(String name, long due, String workflow, QueuedCall call) {
+    var service = service(name);
+    if (service.isPulled()) {
+      service.newCalls.add(new UnofferedCalls.Call(due, workflow, call));
+    }
   }
 
   @Override

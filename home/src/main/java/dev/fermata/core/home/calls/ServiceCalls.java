@@ -14,6 +14,7 @@ import dev.fermata.core.schema.CallPoll;
 import dev.fermata.core.schema.CallReport;
 import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.PermitRequest;
+import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.ServiceCensus;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.service.Prepares;
@@ -59,8 +60,6 @@ final class ServiceCalls {
   /** Smaller requests are limited only by their number. */
   private static final int MIN_CHARGED_BYTES = 2 << 10;
 
-  private static final int MAX_LOG_LINES_A_SECOND = 10;
-
   /**
    * The sections that share, round-robin, the room left by held calls, so that no section's backlog
    * starves another.
@@ -82,6 +81,7 @@ final class ServiceCalls {
   private final HomeLog homeLog;
   private final Router router;
   private final Loop loop;
+  private final FailureLog failureLog;
   final String name;
   final Permits permits;
 
@@ -91,6 +91,7 @@ final class ServiceCalls {
   final ServiceHealth health;
   final HeldCalls held;
   final MostRetried mostRetried = new MostRetried();
+  final UnofferedCalls newCalls = new UnofferedCalls();
   private final Map<ByteString, Offer> offers = new HashMap<>();
 
   /** The sizes of the large requests that are being sent. */
@@ -134,8 +135,6 @@ final class ServiceCalls {
   private long respondedAt;
 
   private boolean warnedOfAddress;
-  private long loggingSecond;
-  private int logLines;
 
   ServiceCalls(
       String name,
@@ -152,6 +151,7 @@ final class ServiceCalls {
     this.homeLog = homeLog;
     this.router = router;
     this.loop = loop;
+    failureLog = new FailureLog(homeLog, loop);
     permits = new Permits(name, shard, router, loop, dispatch);
     health = new ServiceHealth(loop.timings().workflow(), loop.millis());
     // Calls to a service that is down or pulls wait for that service, and hold no start back.
@@ -198,6 +198,7 @@ final class ServiceCalls {
 
   void removed(ByteString call) {
     mostRetried.remove(call);
+    newCalls.remove(call);
     if (!offers.isEmpty()) {
       offers.remove(call);
     }
@@ -322,7 +323,7 @@ final class ServiceCalls {
       noteResponse();
       health.refused();
     }
-    logFailure(call);
+    failureLog.add(call);
     if (!wasDown && health.isDown()) {
       LOG.warn(
           "shard {}: '{}' keeps failing, so its calls wait while a few probe it. Last error: {}",
@@ -353,37 +354,6 @@ final class ServiceCalls {
     respondedAt = loop.millis();
     if (health.isDown()) {
       LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, name);
-    }
-  }
-
-  private void logFailure(CallReport call) {
-    if (loggingSecond != loop.millis() / 1_000) {
-      loggingSecond = loop.millis() / 1_000;
-      logLines = 0;
-    }
-    if (++logLines > MAX_LOG_LINES_A_SECOND) {
-      return;
-    }
-    var nextStep =
-        switch (call.getStage()) {
-          case WAITING -> "next in " + (call.getNextTry() - homeLog.now()) + " ms";
-          case FAILED -> "it is kept until an operator resends or discards it";
-          case CLOSED, SENDING, ACCEPTED, UNRECOGNIZED -> "the program is told";
-        };
-    var line =
-        "%s: %s/%s failed at attempt %d (%s); %s%s"
-            .formatted(
-                call.getWorkflow(),
-                call.getService(),
-                call.getOperation(),
-                call.getFailedAttempts(),
-                call.getLastError(),
-                nextStep,
-                logLines == MAX_LOG_LINES_A_SECOND ? ". No more are logged this second" : "");
-    if (call.getStage() == Stage.FAILED) {
-      LOG.warn("{}", line);
-    } else {
-      LOG.info("{}", line);
     }
   }
 
@@ -495,6 +465,10 @@ final class ServiceCalls {
     long now = homeLog.now();
     int index = section.ordinal();
     int before = offers.size();
+    if (section == Section.HELD && newCalls.size() == count(section) - offered(section)) {
+      newCalls.due(now, wanted).forEach(it -> offer(section, it.workflow(), it.queued(), wakes));
+      return offers.size() - before;
+    }
     long from = earliestDue[index];
     earliestDue[index] = Long.MAX_VALUE;
     queue.scan(
@@ -503,10 +477,8 @@ final class ServiceCalls {
         from,
         item -> {
           earliestDue[index] = Math.min(earliestDue[index], item.due());
-          var offer = new Offer(section, loop.millis());
-          if (item.due() <= now && offers.putIfAbsent(item.call().getCall(), offer) == null) {
-            wakes.computeIfAbsent(item.workflow(), _ -> Wake.newBuilder()).addDue(item.call());
-            permits.spend();
+          if (item.due() <= now && !offers.containsKey(item.call().getCall())) {
+            offer(section, item.workflow(), item.call(), wakes);
           }
           return item.due() <= now && offers.size() - before < wanted;
         });
@@ -521,14 +493,20 @@ final class ServiceCalls {
           && roomIn(retry.section()) > 0
           && !offers.containsKey(retry.call().getCall())
           && mostRetried.trySpend(turn)) {
-        offers.put(retry.call().getCall(), new Offer(retry.section(), loop.millis()));
-        wakes.computeIfAbsent(retry.workflow(), _ -> Wake.newBuilder()).addDue(retry.call());
-        permits.spend();
+        offer(retry.section(), retry.workflow(), retry.call(), wakes);
         offered++;
       }
     }
     health.spend(offered);
     return offered;
+  }
+
+  private void offer(
+      Section section, String workflow, QueuedCall call, Map<String, Wake.Builder> wakes) {
+    offers.put(call.getCall(), new Offer(section, loop.millis()));
+    newCalls.remove(call.getCall());
+    wakes.computeIfAbsent(workflow, _ -> Wake.newBuilder()).addDue(call);
+    permits.spend();
   }
 
   private long roomIn(Section section) {

@@ -80,6 +80,9 @@ public final class CallQueue {
 
     default void added(String service, Section section, long due) {}
 
+    /** Follows {@link #added} for a call that waits for its first attempt. */
+    default void held(String service, long due, String workflow, QueuedCall call) {}
+
     /** Follows {@link #added} for a call whose attempt has just failed. */
     default void willRetry(String service, Retry retry) {}
 
@@ -196,6 +199,9 @@ public final class CallQueue {
       store.put(key(section, service, due, workflow, call.getCall()), call.toByteArray());
     }
     listener.added(service, section, due);
+    if (section == Section.HELD) {
+      listener.held(service, due, workflow, delivery.queued());
+    }
   }
 
   void remove(Section section, String service, long due, String workflow, ByteString call) {
