@@ -242,7 +242,7 @@ public final class Withholding {
       owed.add("calls of which no list is kept");
     }
     var detail =
-        ("It would %s, but it leaves out what earlier attempts at its tuple have sent: %s. Sort that out with the services, and then resume it with --waive, or cancel it.")
+        "It would %s, but it leaves out what earlier attempts at its tuple have sent: %s. Sort that out with the services, and then resume it with --waive, or cancel it."
             .formatted(step, String.join(", ", owed));
     var paused = Paused.newBuilder().setReason(Conflicts.REASON).setOwesEarlierAttempt(true);
     return paused.setDetail(detail).build();
