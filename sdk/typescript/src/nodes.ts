@@ -92,7 +92,7 @@ export class Nodes {
       const began = performance.now();
       let trouble: string;
       let pauseMs = this.#backoffMs(tries);
-      const send = (signal?: AbortSignal) => this.#send(place, { ...ask, signal }, body, waitMs);
+      const send = (signal?: AbortSignal) => this.#send(place, { ...ask, signal }, body, waitMs, inDoubt);
       // The last node of each round gets its full time, so a link that is too slow for probes still serves.
       const sent = tries % this.#urls.length === 0 ? send(ask.signal) : this.#watchdogs[place]!.watch(send, ask.signal);
       const tried = await sent.catch((error: NodeJS.ErrnoException) => error);
@@ -138,7 +138,7 @@ export class Nodes {
     return Number.isInteger(rounds) ? Math.min(800, 10 * 2 ** rounds) : 0;
   }
 
-  async #send(place: number, ask: Ask, body?: string, waitMs?: number) {
+  async #send(place: number, ask: Ask, body?: string, waitMs?: number, isRepeat = false) {
     const query = Object.entries({ ...ask.query, wait: waitMs === undefined ? undefined : `${Math.round(waitMs)}ms` })
       .filter((entry): entry is [string, string] => entry[1] !== undefined)
       .map(([name, value]) => `${encodeURIComponent(name)}=${encodeURIComponent(value)}`);
@@ -149,7 +149,7 @@ export class Nodes {
       origin: node.origin,
       path: node.pathname.replace(/\/$/, "") + ask.path + (query.length > 0 ? `?${query.join("&")}` : ""),
       method: ask.method,
-      headers: this.#headers,
+      headers: isRepeat ? { ...this.#headers, "fermata-repeat": "true" } : this.#headers,
       body,
       headersTimeout: timeoutMs,
       bodyTimeout: timeoutMs,

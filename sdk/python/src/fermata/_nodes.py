@@ -93,7 +93,10 @@ class Nodes:
             timeout = httpx.Timeout(try_seconds + left, connect=min(try_seconds, _CONNECT_SECONDS))
             try:
                 url = self._urls[place] + path
-                request = self._http.request(method, url, params=params, content=content, timeout=timeout)
+                marks = {"fermata-repeat": "true"} if in_doubt else None
+                request = self._http.request(
+                    method, url, params=params, content=content, headers=marks, timeout=timeout
+                )
                 # The last node of each round gets its full time, so a link that is too slow for probes still serves.
                 response = await (self._watchdogs[place].watch(request) if tries % len(self._urls) else request)
             except (httpx.TransportError, OSError) as error:

@@ -274,6 +274,7 @@ final class Nodes implements AutoCloseable {
     private void retry(Endpoint node, String why, Duration retryAfter) {
       endpoints.failed(node);
       deductWaiting();
+      request = inDoubt ? request.repeated() : request;
       var trouble = node.url + ": " + why;
       var pause = Backoff.withJitter(backoff().plus(retryAfter));
       var spent = spent();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long one node may take over it
  * @param workflow the workflow that it is about, whose home is asked first; null if there is none
  * @param flow the value of its header Fermata-Flow, or null
+ * @param isRepeat whether an earlier try may have taken effect
  */
 record Request(
     String method,
@@ -19,7 +20,8 @@ record Request(
     byte[] body,
     Duration timeout,
     @Nullable String workflow,
-    @Nullable String flow) {
+    @Nullable String flow,
+    boolean isRepeat) {
 
   private static final Pattern WAIT = Pattern.compile("(?<=[?&]wait=)[0-9]{1,18}(?=ms)");
 
@@ -30,7 +32,7 @@ record Request(
       byte[] body,
       Duration timeout,
       @Nullable String workflow) {
-    this(method, path, type, body, timeout, workflow, null);
+    this(method, path, type, body, timeout, workflow, null, false);
   }
 
   static Request get(String path, Duration timeout) {
@@ -50,10 +52,14 @@ record Request(
   /** The rest of a poll that has already been held for a part of its wait. */
   Request afterWaiting(Duration held) {
     var rest = WAIT.matcher(path).replaceFirst(Long.toString(pollWait().minus(held).toMillis()));
-    return new Request(method, rest, type, body, timeout.minus(held), workflow, flow);
+    return new Request(method, rest, type, body, timeout.minus(held), workflow, flow, isRepeat);
   }
 
   Request withTimeout(Duration other) {
-    return new Request(method, path, type, body, other, workflow, flow);
+    return new Request(method, path, type, body, other, workflow, flow, isRepeat);
+  }
+
+  Request repeated() {
+    return new Request(method, path, type, body, timeout, workflow, flow, true);
   }
 }

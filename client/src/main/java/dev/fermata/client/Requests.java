@@ -47,7 +47,8 @@ record Requests(Nodes nodes, boolean continues, @Nullable String flow) {
       Duration timeout,
       Class<T> answer) {
     var bytes = body == null ? new byte[0] : JsonValues.print(JsonValues.toJson(body));
-    var request = new Request(method, path, "application/json", bytes, timeout, workflow, flow);
+    var request =
+        new Request(method, path, "application/json", bytes, timeout, workflow, flow, false);
     return askAsync(request, answer);
   }
 

@@ -98,6 +98,9 @@ final class Transport implements AutoCloseable {
       if (request.flow() != null) {
         built.header("Fermata-Flow", request.flow());
       }
+      if (request.isRepeat()) {
+        built.header("Fermata-Repeat", "true");
+      }
       return sendFrom(new Place(url, 0), built.build(), request.timeout());
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);

@@ -29,6 +29,7 @@ class ClientTest {
 
   private final List<String> queries = new CopyOnWriteArrayList<>();
   private final List<String> flows = new CopyOnWriteArrayList<>();
+  private final List<Boolean> repeats = new CopyOnWriteArrayList<>();
 
   private String node(int status, String body) throws IOException {
     return node(status, body, true);
@@ -50,6 +51,7 @@ class ClientTest {
           requests.add(exchange.getRequestURI().getRawPath() + " " + sent);
           queries.add(String.valueOf(exchange.getRequestURI().getRawQuery()));
           flows.add(String.valueOf(exchange.getRequestHeaders().getFirst("Fermata-Flow")));
+          repeats.add(exchange.getRequestHeaders().containsKey("Fermata-Repeat"));
           if (status != HANG_UP) {
             exchange.getResponseHeaders().add("Retry-After", "1");
             exchange.sendResponseHeaders(status, 0);
@@ -65,6 +67,15 @@ class ClientTest {
   @AfterEach
   void stop() {
     nodes.forEach(node -> node.stop(0));
+  }
+
+  @Test
+  void aStartThatMayHaveBeenAcceptedIsMarkedAsARepeat() throws IOException {
+    try (var client = Client.of(List.of(node(503, "{}")), Duration.ofSeconds(1))) {
+      assertThatThrownBy(() -> client.start("a", "purchase", Map.of()))
+          .isInstanceOf(UnknownOutcomeException.class);
+      assertThat(repeats).startsWith(false, true);
+    }
   }
 
   @Test

@@ -84,6 +84,33 @@ public final class ClientStart implements Door.Visitor {
   }
 
   void arrive(Arrival arrival) {
+    if (arrival.isRepeat() && window.isFull()) {
+      enterUnlessAccepted(arrival);
+    } else {
+      enter(arrival);
+    }
+  }
+
+  /**
+   * The repeat of an accepted start would otherwise be refused for as long as a flood lasts, while
+   * its workflow has long ended. To look up every start that must wait would cost too much.
+   */
+  private void enterUnlessAccepted(Arrival arrival) {
+    var start = service.startOf(id, arrival.type(), arrival.input());
+    Outcome<Status> isNew = new Outcome.Refused<>(Why.OVERLOADED, "It has not been accepted.");
+    Consumer<Outcome<Status>> found =
+        outcome -> {
+          if (outcome.equals(isNew)) {
+            enter(arrival);
+          } else {
+            then.accept(outcome);
+          }
+        };
+    var request = new ClientRequest<>(id, service.timings.timeoutMillis, router, loop, found);
+    endUnlessRepeat(request, start, isNew, request::done);
+  }
+
+  private void enter(Arrival arrival) {
     window.enter(flowOf(arrival), arrival.bytes(), this);
     if (!isLetIn && !arrival.type().equals(Program.TRANSACTION)) {
       // Otherwise it would spend up to two more round trips in its place in the window.

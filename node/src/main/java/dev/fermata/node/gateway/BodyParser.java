@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BodyParser {
   private static final AsciiString FLOW = AsciiString.cached("fermata-flow");
+  private static final AsciiString REPEAT = AsciiString.cached("fermata-repeat");
   private static final int MAX_FLOW_CHARS = 256;
   private static final int MAX_WAITING = 64;
   private static final Executor THREAD =
@@ -81,6 +82,7 @@ final class BodyParser {
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
     var flow = flowOf(exchange);
+    boolean isRepeat = "true".equals(exchange.header(REPEAT));
     int bytes = 2 * exchange.body().size(); // The body, and the input that is parsed from it.
     parse(
         exchange,
@@ -91,6 +93,7 @@ final class BodyParser {
                 type.apply(form),
                 input.apply(form),
                 flow,
+                isRepeat,
                 bytes,
                 answer,
                 it -> then.accept(it, form)));
@@ -111,6 +114,7 @@ final class BodyParser {
                 null,
                 ByteString.EMPTY,
                 flow,
+                false,
                 body.size(),
                 answer,
                 it -> then.accept(it, parsed.get()));
@@ -126,6 +130,7 @@ final class BodyParser {
       @Nullable String type,
       ByteString input,
       String flow,
+      boolean isRepeat,
       int bodyBytes,
       Consumer<Outcome<Status>> answer,
       Consumer<Tenant.Admitted> then) {
@@ -137,6 +142,7 @@ final class BodyParser {
             type,
             input,
             flow,
+            isRepeat,
             Math.max(Door.bytesOf(bodyBytes), exchange.holdsItsConnection() ? connectionBytes : 0),
             exchange::retryAfter,
             answer,

@@ -119,13 +119,14 @@ final class Tenant {
       @Nullable String type,
       ByteString input,
       String flow,
+      boolean isRepeat,
       int bytes,
       IntConsumer retryAfter,
       Consumer<Outcome<Status>> then,
       Consumer<Admitted> next) {
     var storedType = type == null ? Program.TRANSACTION : namespace.stored(type);
     backend.clients.admit(
-        new Arrival(namespace.stored(id), storedType, input, flow, bytes, retryAfter),
+        new Arrival(namespace.stored(id), storedType, input, flow, isRepeat, bytes, retryAfter),
         then,
         it -> next.accept(new Admitted(it)));
   }

@@ -31,6 +31,10 @@ paths:
       description: The same id with an equal JSON value is the same workflow. With another it is 409. Once the outcome is no longer kept, either is 410.
       parameters:
         - $ref: '#/components/parameters/Flow'
+        - name: Fermata-Repeat
+          in: header
+          description: Set it if an earlier try got no answer or a 5xx. An overloaded cluster then answers with the workflow's status if it has the workflow, and with 429 only if it does not.
+          schema: { type: boolean }
         - name: traceparent
           in: header
           description: W3C Trace Context, which is passed on to every outside call.

@@ -155,13 +155,18 @@ public final class Door {
           && loop.millis() - waiting.oldest().sinceMillis > timings.startQueueMillis;
     }
 
+    /** Whether a start would have to wait. */
+    public boolean isFull() {
+      return !waiting.isEmpty() || !hasRoom();
+    }
+
     /**
      * Lets a start in when there is room, which may be at once, or refuses it.
      *
      * @param bytes what it is charged while it waits
      */
     public void enter(String flow, int bytes, Visitor visitor) {
-      if (waiting.isEmpty() && hasRoom()) {
+      if (!isFull()) {
         visitor.letIn();
         return;
       }

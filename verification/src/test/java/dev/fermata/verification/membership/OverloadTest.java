@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Arrival;
 import dev.fermata.core.frontend.ClientService;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
@@ -52,6 +53,22 @@ class OverloadTest {
   @Test
   void aRushForTwoItemsByClientsThatRepeatAtOnceStopsNothing() {
     expectGoodput(new Trade(3 * CAPACITY, 2, 3).run(), 75);
+  }
+
+  @Test
+  void aFloodRefusesNoRepeatOfAnAcceptedStart() {
+    var trade = new Trade(3 * CAPACITY, 2, 0);
+    trade.fleet.scheduler.runFor(SETTLING_MILLIS);
+    var same = new ArrayList<Outcome<Status>>();
+    var changed = new ArrayList<Outcome<Status>>();
+    for (int i = 0; i < 30; i++) {
+      trade.repeat("o" + i, trade.inputOf(i), same::add);
+      trade.repeat("o" + i, trade.inputOf(i + 1), changed::add);
+    }
+    trade.fleet.awaitThat("all are answered", () -> same.size() + changed.size() == 60);
+
+    assertThat(same).allMatch(it -> it instanceof Outcome.Done);
+    assertThat(changed).noneMatch(it -> it instanceof Outcome.Done);
   }
 
   @Test
@@ -112,12 +129,14 @@ class OverloadTest {
     final List<Long> refusalMillis = new ArrayList<>();
     final List<Long> acceptanceMillis = new ArrayList<>();
     final List<Long> ackMillis = new ArrayList<>();
+    final int items;
     long slowestAckMillis;
     int turnedAway;
     int unfinished;
 
     /** A client repeats a refused start at once, up to so many times. */
     Trade(int perSecond, int items, int repeats) {
+      this.items = items;
       fleet.services = loop -> (post, then) -> serve(loop, post, then);
       var jar = Program.pack(List.of(Ordering.class));
       fleet.<Outcome<Admin.Deployed>>await(
@@ -125,10 +144,20 @@ class OverloadTest {
       slowDown(MICROS_PER_TASK);
       for (int i = 0; i < perSecond * END_MILLIS / 1_000; i++) {
         var id = "o" + i;
-        var input =
-            ByteString.copyFromUtf8("{\"buyer\":\"b%d\",\"item\":\"i%d\"}".formatted(i, i % items));
+        var input = inputOf(i);
         fleet.scheduler.after(1_000L * i / perSecond, () -> order(id, input, repeats));
       }
+    }
+
+    ByteString inputOf(int order) {
+      return ByteString.copyFromUtf8(
+          "{\"buyer\":\"b%d\",\"item\":\"i%d\"}".formatted(order, order % items));
+    }
+
+    /** Starts it as a client does whose earlier try had no answer. */
+    void repeat(String id, ByteString input, Consumer<Outcome<Status>> then) {
+      var arrival = new Arrival(id, "order", input, "", true, input.size(), _ -> {});
+      visit(clients -> clients.admit(arrival, then, it -> it.start("order", input, "")));
     }
 
     void slowDown(long microsPerTask) {

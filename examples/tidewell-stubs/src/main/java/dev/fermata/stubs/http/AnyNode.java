@@ -246,7 +246,8 @@ public final class AnyNode implements AutoCloseable {
                   // retries.
                   long now = response.isOverloaded() ? MAX_PAUSE_MILLIS : pause;
                   long next = Math.min(now + now / 4, MAX_PAUSE_MILLIS);
-                  vertx.setTimer(now, _ -> attempt(request, true, next, answer));
+                  var again = response.isUnknown() ? request.repeated() : request;
+                  vertx.setTimer(now, _ -> attempt(again, true, next, answer));
                 }
               });
     }

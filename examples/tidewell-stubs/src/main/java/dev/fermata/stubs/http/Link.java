@@ -117,6 +117,9 @@ final class Link {
     if (said.flow() != null) {
       options.putHeader("fermata-flow", said.flow());
     }
+    if (said.isRepeat()) {
+      options.putHeader("fermata-repeat", "true");
+    }
     open(options)
         .compose(stream -> exchange(stream, said.body()))
         .onComplete(

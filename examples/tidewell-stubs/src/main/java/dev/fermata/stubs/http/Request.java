@@ -8,19 +8,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workflow the one that it is about, if that is known
  * @param flow for a start, the line in which it waits if the cluster is overloaded
+ * @param isRepeat whether an earlier try may have taken effect
  */
 public record Request(
-    HttpMethod method, String path, String body, @Nullable String workflow, @Nullable String flow) {
+    HttpMethod method,
+    String path,
+    String body,
+    @Nullable String workflow,
+    @Nullable String flow,
+    boolean isRepeat) {
   public Request(HttpMethod method, String path, String body) {
-    this(method, path, body, null, null);
+    this(method, path, body, null, null, false);
   }
 
   public Request about(String id) {
-    return new Request(method, path, body, id, flow);
+    return new Request(method, path, body, id, flow, isRepeat);
   }
 
   public Request inFlow(@Nullable String name) {
-    return new Request(method, path, body, workflow, name);
+    return new Request(method, path, body, workflow, name, isRepeat);
+  }
+
+  Request repeated() {
+    return new Request(method, path, body, workflow, flow, true);
   }
 
   public static Request get(String path) {
