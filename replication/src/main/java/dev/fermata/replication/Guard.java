@@ -1,7 +1,5 @@
 package dev.fermata.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.fermata.core.port.Invariants;
 import dev.fermata.core.port.Log;
 import dev.fermata.replication.host.Host;
@@ -14,7 +12,6 @@ import dev.fermata.replication.schema.Point;
 import dev.fermata.replication.schema.Rejected;
 import dev.fermata.replication.schema.Signal;
 import dev.fermata.replication.schema.Standing;
-import dev.fermata.replication.schema.Survivors;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -25,10 +22,8 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +115,7 @@ final class Guard implements Engine.Listener {
   /** Whether the log has held all that a leader had committed, since it last knew of no leader. */
   boolean hasCaughtUp;
 
+  private final LastEntries lastEntries;
   private @Nullable Leadership leadership;
   private Envelope handling = Envelope.getDefaultInstance();
 
@@ -129,6 +125,7 @@ final class Guard implements Engine.Listener {
     this.log = log;
     this.owner = owner;
     quorums = new Quorums(this);
+    lastEntries = new LastEntries(host.self);
     envelopes = new EnvelopeSender(host, group, log);
     incarnations = new Incarnations(host, group, log, envelopes);
     engine = new Engine(host, group, log, owner.applied(), this);
@@ -153,24 +150,7 @@ final class Guard implements Engine.Listener {
         || quorums.isAbsentee(host.self)) {
       return null;
     }
-    var voters = engine.voters().stream().sorted().toList();
-    var known = new ArrayList<Long>(voters.size());
-    voters.forEach(it -> known.add(it.equals(host.self) ? log.incarnation() : log.fenceOf(it)));
-    // The voters' checksum is included, as rival leaders may have put different changes at one
-    // index.
-    Survivors survivors = quorums.survivors();
-    long changedAt = Math.max(engine.members().getIndex(), survivors.getIndex());
-    long membership =
-        changedAt << Integer.SIZE
-            | checksum(survivors.getVotersCount() > 0 ? survivors.getVotersList() : voters);
-    return new Log.LastEntry(
-        log.lastTerm(), log.last(), membership, known, voters.indexOf(host.self));
-  }
-
-  private static long checksum(List<String> names) {
-    var checksum = new CRC32C();
-    checksum.update(String.join("\n", names).getBytes(UTF_8));
-    return checksum.getValue();
+    return lastEntries.of(log, engine.members(), quorums.survivors());
   }
 
   void receive(String from, Envelope envelope) {

@@ -171,7 +171,7 @@ final class Leadership {
    * nothing, so those that are up may also need a verdict.
    */
   private void turnToTheStore() {
-    if (host.tokenStore() == null) {
+    if (host.tokenStore() == null || areAllFollowersUp()) {
       return;
     }
     var voters =
@@ -192,6 +192,15 @@ final class Leadership {
       var names = up.stream().map(voter -> voter.name);
       guard.quorums.seekToCommitWith(Stream.concat(Stream.of(host.self), names).collect(toSet()));
     }
+  }
+
+  private boolean areAllFollowersUp() {
+    for (String voter : engine.voters()) {
+      if (!voter.equals(host.self) && !follower(voter).isUp(host)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void onReply(String from, Envelope reply) {

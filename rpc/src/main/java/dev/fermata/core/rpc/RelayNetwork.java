@@ -9,6 +9,7 @@ import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Relay;
 import dev.fermata.core.schema.View;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -276,10 +277,13 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   private List<String> routesWhere(Predicate<PeerRoute> condition) {
-    return routes.entrySet().stream()
-        .filter(entry -> condition.test(entry.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
+    var nodes = new ArrayList<String>();
+    for (var entry : routes.entrySet()) {
+      if (condition.test(entry.getValue())) {
+        nodes.add(entry.getKey());
+      }
+    }
+    return nodes;
   }
 
   private PeerRoute routeTo(String node) {

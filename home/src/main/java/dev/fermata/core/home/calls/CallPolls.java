@@ -71,6 +71,9 @@ final class CallPolls {
   }
 
   void tick() {
+    if (polls.isEmpty()) {
+      return;
+    }
     var ended = polls.values().stream().filter(it -> it.endsAtMillis <= loop.millis()).toList();
     polls.values().removeAll(ended);
     ended.forEach(poll -> poll.reply.accept(NO_CALLS));
