@@ -34,6 +34,8 @@ public final class Host {
   /** Starts high, so that a time of 0 means long ago. */
   private long now = 1_000_000;
 
+  private long firstHeartbeatAt;
+
   public Host(String self, Loop loop, Disk disk, Settings settings, int format) {
     this.self = self;
     this.loop = loop;
@@ -83,6 +85,18 @@ public final class Host {
 
   public void tick() {
     now += RaftTimings.TICK_MILLIS;
+  }
+
+  /**
+   * The time until the next heartbeat. All leaders on a loop send theirs in the same tick, so that
+   * they share one write to each peer, and one answer. Loops differ in that tick, since a node that
+   * is silent for a whole period gets pings as well.
+   */
+  public long millisUntilHeartbeat() {
+    if (firstHeartbeatAt == 0) {
+      firstHeartbeatAt = now;
+    }
+    return RaftTimings.HEARTBEAT_MILLIS - (now - firstHeartbeatAt) % RaftTimings.HEARTBEAT_MILLIS;
   }
 
   /**

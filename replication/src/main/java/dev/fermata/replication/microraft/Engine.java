@@ -126,7 +126,7 @@ public final class Engine {
     // A sole voter that must not lead gets no ticks. It would elect itself from a timer, without
     // any message that the guard could stop.
     if (!isLoneVoter() || listener.mayElectItself()) {
-      tasks.tick(leader() != null);
+      tasks.tick(leader());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.fermata.core.port.timing.RaftTimings;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.store.DurableLog;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -31,6 +32,7 @@ final class EngineTasks implements RaftNodeExecutor {
   private final DurableLog log;
   private final List<Timer> timers = new ArrayList<>();
   private @Nullable Timer election;
+  private boolean leads;
   private int attempts;
   private int termOfLastLeader;
   private long skippedMillis;
@@ -59,6 +61,8 @@ final class EngineTasks implements RaftNodeExecutor {
       timers.remove(election);
       election = new Timer(now() + electionMillis(), task);
       timers.add(election);
+    } else if (leads && task instanceof HeartbeatTask) {
+      timers.add(new Timer(now() + host.millisUntilHeartbeat(), task));
     } else {
       timers.add(new Timer(now() + unit.toMillis(delay) / TIME_SCALE, task));
     }
@@ -94,8 +98,9 @@ final class EngineTasks implements RaftNodeExecutor {
     }
   }
 
-  void tick(boolean hasLeader) {
-    if (hasLeader) {
+  void tick(@Nullable String leader) {
+    leads = host.self.equals(leader);
+    if (leader != null) {
       attempts = 0;
       termOfLastLeader = log.term();
     }
