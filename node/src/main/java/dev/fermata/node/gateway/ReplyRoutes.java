@@ -20,10 +20,14 @@ import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The routes by which services answer calls. A reply token is all that a service needs. */
 record ReplyRoutes(ClientService clientService) {
+  private static final Pattern SECONDS = Pattern.compile("[0-9]{1,9}");
+  private static final Pattern JSON_TYPE = Pattern.compile("(?i)application/json\\s*(;.*)?");
+
   private static final ByteString REPEAT = ByteString.copyFromUtf8("{\"repeat\":true}");
   private static final ByteString NO_REPEAT = ByteString.copyFromUtf8("{\"repeat\":false}");
 
@@ -84,7 +88,7 @@ record ReplyRoutes(ClientService clientService) {
     var text = format == null ? null : wrappedText(exchange, charset);
     var body = text == null ? exchange.body() : ByteString.copyFromUtf8(text);
     var retryAfter = Objects.requireNonNullElse(exchange.parameter("retryAfter"), "0");
-    if (!retryAfter.matches("[0-9]{1,9}")) {
+    if (!SECONDS.matcher(retryAfter).matches()) {
       throw new IllegalArgumentException("'retryAfter' must be a whole number of seconds.");
     }
     boolean busy = Parameters.flag("busy", exchange.parameter("busy"));
@@ -97,7 +101,7 @@ record ReplyRoutes(ClientService clientService) {
   /** A generated client sends every body as JSON, and so a text as a JSON string. */
   private static @Nullable String wrappedText(Exchange exchange, String charset) {
     var type = String.valueOf(exchange.header(HttpHeaderNames.CONTENT_TYPE));
-    if (!type.matches("(?i)application/json\\s*(;.*)?")) {
+    if (!JSON_TYPE.matcher(type).matches()) {
       return null;
     }
     try {
