@@ -74,7 +74,7 @@ public final class HugePages {
       for (HugePages pages = null; ; Thread.sleep(BETWEEN_PASSES)) {
         if (isBusy.getAsBoolean()) {
           pages = pages == null ? new HugePages() : pages;
-          pages.pass();
+          pages.pass(isBusy);
         }
       }
     } catch (Throwable refusal) {
@@ -82,14 +82,15 @@ public final class HugePages {
     }
   }
 
-  private void pass() throws Throwable {
+  /** Stops asking once the node is no longer busy. The next pass takes up the rest. */
+  private void pass(BooleanSupplier isBusy) throws Throwable {
     Set<Long> askedBefore = passes++ % PASSES_BETWEEN_REPEATS == 0 ? Set.of() : asked;
     asked = new HashSet<>();
     for (var range : ownRanges()) {
       for (long at = range.from; at < range.to; at += HUGE_BYTES) {
         if (askedBefore.contains(at)) {
           asked.add(at);
-        } else if (isInUse(at)) {
+        } else if (isBusy.getAsBoolean() && isInUse(at)) {
           asked.add(at);
           long began = System.nanoTime();
           // The range may have been unmapped since. The call never changes what memory holds.

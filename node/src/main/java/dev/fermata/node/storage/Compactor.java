@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -38,11 +40,17 @@ final class Compactor implements AutoCloseable {
   /** The spare room leaves a twentieth of the states' size for compactions. This is half of it. */
   private static final int STATE_BYTES_FOR_A_BYTE_OF_SLACK = 40;
 
+  /** It changes whenever a state is written to, flushed or compacted. */
+  private record Version(long lastWrite, long bytes) {}
+
   private final StateDatabases state;
   private final RoomForCopies room;
   private final LongSupplier spareBytes;
   private volatile boolean closing;
   private @Nullable Thread thread;
+
+  /** These states are not estimated again until they change. */
+  private Map<Database, Version> withLittleGarbage = Map.of();
 
   Compactor(StateDatabases state, RoomForCopies room, LongSupplier spareBytes) {
     this.state = state;
@@ -89,13 +97,20 @@ final class Compactor implements AutoCloseable {
 
   /** Compacts the states of which half is garbage, and whose other half has room. */
   void collectGarbage() {
+    var known = withLittleGarbage;
+    withLittleGarbage = new HashMap<>();
     for (var generation : state.generations()) {
       Database database = generation.database();
       try {
-        if (database.damage() == null && database.bytes() >= Garbage.MIN_BYTES) {
+        var version = new Version(database.lastWrite(), database.bytes());
+        if (version.equals(known.get(database))) {
+          withLittleGarbage.put(database, version);
+        } else if (database.damage() == null && version.bytes >= Garbage.MIN_BYTES) {
           byte[] prefix = Keys.of(generation.group(), generation.number());
           var garbage = Garbage.in(database, prefix, ThreadLocalRandom.current());
-          if (garbage.isWorthFreeing() && mayBegin(database)) {
+          if (garbage.isClearlyLittle()) {
+            withLittleGarbage.put(database, version);
+          } else if (garbage.isWorthFreeing() && mayBegin(database)) {
             free(garbage, database);
           }
         }

@@ -385,6 +385,11 @@ final class Database implements Disk.Reader, AutoCloseable {
     return property("live-sst-files-size") + property("live-blob-file-size");
   }
 
+  /** A number that rises with each write. */
+  long lastWrite() {
+    return call(db::getLatestSequenceNumber);
+  }
+
   Garbage.Rows rows() {
     var tables = call(() -> db.getPropertiesOfAllTables().values());
     return new Garbage.Rows(

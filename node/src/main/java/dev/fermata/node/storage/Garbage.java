@@ -43,6 +43,11 @@ record Garbage(long deadBytes, long liveBytes) {
     return deadBytes >= Math.max(MIN_BYTES, liveBytes);
   }
 
+  /** Whether it is too far from being worth freeing for another sample to say otherwise. */
+  boolean isClearlyLittle() {
+    return 2 * deadBytes < liveBytes;
+  }
+
   /**
    * @param prefix how all the database's keys begin. It holds a random number, so it shows where
    *     records begin
