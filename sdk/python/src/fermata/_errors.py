@@ -29,8 +29,8 @@ class WorkflowAbortedError(Exception):
 class AttemptFailedError(Exception):
     """Raised by a handler to fail an attempt with an HTTP status. The message is kept in the workflow's journal.
 
-    By default an idempotent call is then retried if the status is 408, 429 or 5xx, and no sooner than `retry_after` seconds.
-    `busy` says that a participant only waits for others, which counts as no failure.
+    By default an idempotent call is then retried if the status is 408, 429 or 5xx, and no sooner than
+    `retry_after` seconds. `busy` says that a participant only waits for others, which counts as no failure.
     """
 
     def __init__(self, status: int, message: str, *, retry_after: float = 0, busy: bool = False) -> None:
