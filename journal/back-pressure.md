@@ -90,7 +90,7 @@ The last three rows differ by no more than chance, and no bound is the least cod
 
 ## What is left
 
-- The limit can still balloon when lanes share their cores with the compiler and the collector.
+- The limit can still balloon when lanes share their cores with the compiler and the collector. [Its present rule](the-lanes-limit.md) lets such a lane be 12 ms late.
 - A rush that only a later step brings to a shard, as by one buyer, is not slowed.
 - Transactions are not paced. They name their keys, so the door could give them the same windows.
 - At a home, the starts that need a busy shard wait in order of arrival. Where each door sends only a few a second, as on hundreds of nodes, a buyer of another item on that shard waits with the rush, and may be refused with it.

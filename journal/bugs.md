@@ -303,3 +303,4 @@ A real cluster does the same whenever a shard's log grows by 2 GB, and by more t
 
 **The fix:** the leader keeps such a log for a follower that answers and is copying, or is still working through the log that follows its copy. Only a full disk overrules that. A follower that is silent, or merely slow, loses the log as before.
 With the same seeds, no copy from a lasting leader is abandoned, and the drains end after 154 and 65 s of virtual time, where they had not by 189 and 191. `SoundMajorityTest` has both cases.
+The leader cannot see a copy's progress. So a follower that answers, but whose copy never ends, keeps the log until it takes half of the disk's free space.

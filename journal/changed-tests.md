@@ -1642,3 +1642,7 @@ Its old steps are the new test `aCopyThatMakesProgressKeepsALogThatOutgrowsTheSt
 
 Errors, pauses and help texts now say "call with side effects", "leaves out" and "recovery point" in place of "deed", "owes" and "cut". The tests that quote them follow, and assert the same sentence as before:
 `InboxIT`, `RepairIT`, `ConsumerDeedsTest`, `MigratedMatchesTest`, `MigratedRepliesTest`, `RestoredDeedsTest`, `RuleTest`, `RunawayTest` and `DamagedArchiveTest`.
+
+## A repeated start is marked
+
+The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try had no definite answer, as the three clients do. It sends the same requests at the same times. Only runs in which it loses a connection or gets a 5xx can differ, and there [an accepted purchase is acknowledged sooner](the-lanes-limit.md#the-flood-whose-p99-was-23-s).

@@ -47,5 +47,5 @@ The two clusters ran side by side on one machine, and their threads waited long 
 ## The final code has no clean figure
 
 Its one flood of a minute (inline, `--limit 4500`) met a starved host: the vCPUs waited for 747 s and ran for 2,403. It committed 2,526 a second, aborted none, and took 12 s to recover.
-No second of the flood had a p99 over 2.5 s, yet the whole had one of **22.8 s**. So over 1% of the acks seem to have come long after the flood's end. We do not know whether the nodes or the driver held them. Look there first.
+No second of the flood had a p99 over 2.5 s, yet the whole had one of **22.8 s**. So over 1% of the acks seem to have come long after the flood's end. We do not know whether the nodes or the driver held them. [The likely cause](the-lanes-limit.md#the-flood-whose-p99-was-23-s) is that the door refused the repeats of accepted starts.
 The posted flood and the flash sale that followed on that host did not end within 240 s, and left no output.

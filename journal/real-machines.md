@@ -118,7 +118,7 @@ The cluster also never came to rest. In its first six minutes nodes were set asi
 
 ## What stands in the way
 
-1. **A lane refuses starts beside idle cores when its writes are slow.** On six machines its limit stood at 64 to 128 starts in flight, with lanes under half busy, in the one run where we read it, and all three builds refused starts at such a load. A start holds its place through several round trips, so slow hops bound the rate by themselves. That is our reading of the figures, and no run has tested it. Reproduce it on one machine with 4 ms of uneven delay for each hop.
+1. **A lane refuses starts beside idle cores when its writes are slow.** On six machines its limit stood at 64 to 128 starts in flight, with lanes under half busy, in the one run where we read it, and all three builds refused starts at such a load. A start holds its place through several round trips, so slow hops bound the rate by themselves. We have since [reproduced that in virtual time, and changed the rule](the-lanes-limit.md).
 2. **Leads still double up** on many machines, since they move far more often than replicas can follow.
 3. **Ten hops of 4 to 5 ms.** On these machines 100 ms at the p99 needs fewer hops, not cheaper ones. Positions through a proxy take as long as the votes.
 
