@@ -9,8 +9,8 @@ import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.home.leader.SortedLists;
 import dev.fermata.core.inspect.HistoryExporter;
-import dev.fermata.core.inspect.Inspector;
 import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
@@ -194,7 +194,7 @@ final class LimitsPage {
                   count("Labels in a filter or a condition", Labels.MAX_WANTED, REFUSED),
                   count(
                       "Workflows in a list that is counted, or sorted by a label",
-                      Inspector.MAX_WHOLE_LIST,
+                      SortedLists.MAX_WORKFLOWS,
                       REFUSED),
                   count("Fields in a match", Limits.MAX_MATCH_FIELDS, REFUSED),
                   count("The `limit` of a page of a read", Snapshots.MAX_ROWS, REFUSED),

@@ -9,8 +9,6 @@ import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.feed.ChangeFeed;
-import dev.fermata.core.inspect.Coverage;
-import dev.fermata.core.inspect.LabelOrder;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.RecordChanges;
@@ -44,8 +42,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -314,11 +310,9 @@ public final class TestCluster {
    */
   public List<String> labelled(String name, String value, String order) {
     boolean descends = order.startsWith("-");
-    var byLabel = new LabelOrder(order.substring(descends ? 1 : 0), descends);
+    var browse = Browse.newBuilder().addLabels(Labels.of(name, value)).setDescending(descends);
     return running(
-        Browse.newBuilder().addLabels(Labels.of(name, value)),
-        (browse, then) ->
-            cluster.lane().inspector().listWhole(browse, byLabel, Coverage.ALL_SHARDS, then));
+        browse.setOrderLabel(Labels.of(order.substring(descends ? 1 : 0), "").getName()));
   }
 
   /** The ids of the workflows that are paused, newest first. */
@@ -327,11 +321,6 @@ public final class TestCluster {
   }
 
   private List<String> running(Browse.Builder browse) {
-    return running(browse, (page, then) -> cluster.lane().inspector().list(page, then));
-  }
-
-  private List<String> running(
-      Browse.Builder browse, BiConsumer<Browse, Consumer<Outcome<Page>>> list) {
     time.settle();
     browse
         .setNamespace(namespace.name())
@@ -340,7 +329,7 @@ public final class TestCluster {
         .setLimit(PAGE_WORKFLOWS);
     var found = new ArrayList<String>();
     while (true) {
-      Page page = cluster.done(then -> list.accept(browse.build(), then));
+      Page page = cluster.done(then -> cluster.lane().inspector().list(browse.build(), then));
       page.workflows().forEach(status -> found.add(Namespace.localName(status.getWorkflow())));
       if (page.next() == null) {
         return found;

@@ -1,5 +1,6 @@
 package dev.fermata.core.inspect;
 
+import dev.fermata.core.home.leader.SortedLists;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.ProgramLoader;
@@ -9,6 +10,7 @@ import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Extract;
 import dev.fermata.core.schema.Extracted;
@@ -16,15 +18,13 @@ import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
-import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.TicketPage;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /** Serves operators' inspection requests, with a limit on how many run at once. */
 public final class Inspector {
@@ -36,9 +36,6 @@ public final class Inspector {
 
   /** A longer journal is shown from its newest checkpoint on, or else only in part. */
   private static final long MAX_INSPECTED_EVENTS = 20_000;
-
-  /** The most workflows that a list may have if it is counted, or sorted by a label. */
-  public static final int MAX_WHOLE_LIST = 100_000;
 
   private static final String NOT_A_CURSOR =
       "'after' must be the 'next' of a page in the same order.";
@@ -67,23 +64,32 @@ public final class Inspector {
       then.accept(new Outcome.Refused<>(Why.INVALID, NOT_A_CURSOR));
       return;
     }
-    list(browse, coverage, shareOf(browse.getLimit()), then);
+    long deadline = loop.millis() + loop.timings().request().timeoutMillis;
+    list(browse, coverage, shareOf(browse.getLimit()), deadline, then);
   }
 
-  /** Asks each shard for so many, and again for a whole page if that was too few. */
-  private void list(Browse browse, Coverage coverage, int ofEach, Consumer<Outcome<Page>> then) {
+  /**
+   * Asks each shard for so many, and again for a whole page if that was too few. Each round takes a
+   * turn of its own, so a list that is being gathered holds up no other.
+   */
+  private void list(
+      Browse browse, Coverage coverage, int ofEach, long deadline, Consumer<Outcome<Page>> then) {
     askAllShards(
         askerOf(browse),
         InspectRequest.newBuilder().setBrowse(browse.toBuilder().setLimit(ofEach)),
         loop.timings().request().listTimeoutMillis,
         coverage,
-        result -> Page.of(result, browse, ofEach),
+        Function.identity(),
         outcome -> {
           switch (outcome) {
-            case Outcome.Done<Optional<Page>>(var page) ->
-                page.ifPresentOrElse(
-                    it -> then.accept(new Outcome.Done<>(it)),
-                    () -> list(browse, coverage, browse.getLimit(), then));
+            case Outcome.Done<ScatterGather.Result>(var result) ->
+                conclude(
+                    result,
+                    browse,
+                    ofEach,
+                    deadline,
+                    again -> list(browse, coverage, again, deadline, then),
+                    then);
             case Outcome.Refused<?>(var why, var detail) ->
                 then.accept(new Outcome.Refused<>(why, detail));
             case Outcome.Unknown<?>(var detail) -> then.accept(new Outcome.Unknown<>(detail));
@@ -91,56 +97,34 @@ public final class Inspector {
         });
   }
 
-  /**
-   * Reads the whole list, to count it and to give one page of it.
-   *
-   * @param order null for the order that {@code browse} names
-   */
-  public void listWhole(
-      Browse browse, @Nullable LabelOrder order, Coverage coverage, Consumer<Outcome<Page>> then) {
-    var after = browse.getAfter();
-    if (!(order == null ? WorkflowListing.hasValidCursor(browse) : LabelOrder.isCursor(after))) {
-      then.accept(new Outcome.Refused<>(Why.INVALID, NOT_A_CURSOR));
-      return;
+  private void conclude(
+      ScatterGather.Result result,
+      Browse browse,
+      int ofEach,
+      long deadline,
+      IntConsumer askAgain,
+      Consumer<Outcome<Page>> then) {
+    var pages = Page.pagesIn(result);
+    if (SortedLists.isCounted(browse)
+        && pages.stream().anyMatch(it -> !it.hasCount() && !it.getGathering())) {
+      then.accept(new Outcome.Unknown<>("A shard is not upgraded yet, and cannot count or sort."));
+    } else if (Page.countIn(pages) > SortedLists.MAX_WORKFLOWS) {
+      var why =
+          "A list of over %d cannot be counted or sorted by a label. Narrow it, by a label or a state."
+              .formatted(SortedLists.MAX_WORKFLOWS);
+      then.accept(new Outcome.Refused<>(Why.INVALID, why));
+    } else if (pages.stream().noneMatch(Browsed::getGathering)) {
+      Page.of(result, browse, ofEach)
+          .ifPresentOrElse(
+              page -> then.accept(new Outcome.Done<>(page)),
+              () -> askAgain.accept(browse.getLimit()));
+    } else if (loop.millis() >= deadline) {
+      then.accept(new Outcome.Unknown<>("The list is still being gathered. Ask again."));
+    } else if (pages.stream().anyMatch(it -> !it.hasCount())) {
+      loop.after(loop.timings().rpc().retryPauseMillis, () -> askAgain.accept(ofEach));
+    } else {
+      askAgain.accept(ofEach);
     }
-    Function<Status, String> place =
-        order == null ? status -> WorkflowListing.placeOf(status, browse) : order::placeOf;
-    readOn(
-        browse.toBuilder().clearAfter().setLimit(WorkflowListing.MAX_RECORDS).build(),
-        new WholeList(place, after, Math.max(1, browse.getLimit())),
-        coverage,
-        loop.millis() + loop.timings().request().timeoutMillis,
-        then);
-  }
-
-  /** Each page takes a turn of its own, so a long list holds up no other. */
-  private void readOn(
-      Browse rest, WholeList list, Coverage coverage, long deadline, Consumer<Outcome<Page>> then) {
-    askAllShards(
-        askerOf(rest),
-        InspectRequest.newBuilder().setBrowse(rest),
-        loop.timings().request().listTimeoutMillis,
-        coverage,
-        result -> Page.merge(result, rest, Integer.MAX_VALUE),
-        outcome -> {
-          if (!(outcome instanceof Outcome.Done<Page>(var page))) {
-            then.accept(outcome);
-            return;
-          }
-          list.add(page);
-          var narrow = " Narrow it, by a label or a state.";
-          if (list.count() > MAX_WHOLE_LIST) {
-            var why =
-                "A list of over " + MAX_WHOLE_LIST + " cannot be counted or sorted by a label.";
-            then.accept(new Outcome.Refused<>(Why.INVALID, why + narrow));
-          } else if (page.next() == null) {
-            then.accept(new Outcome.Done<>(list.page()));
-          } else if (loop.millis() >= deadline) {
-            then.accept(new Outcome.Unknown<>("The whole list was not read in time." + narrow));
-          } else {
-            readOn(rest.toBuilder().setAfter(page.next()).build(), list, coverage, deadline, then);
-          }
-        });
   }
 
   private static Namespace askerOf(Browse browse) {

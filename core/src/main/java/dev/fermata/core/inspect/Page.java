@@ -2,6 +2,7 @@ package dev.fermata.core.inspect;
 
 import static dev.fermata.core.home.state.WorkflowListing.ID_ORDER;
 
+import dev.fermata.core.home.leader.SortedLists;
 import dev.fermata.core.home.state.WorkflowListing;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
@@ -15,19 +16,23 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of workflows, newest first or by id. It is not a snapshot, but paging to the end returns
- * exactly once each workflow that matched throughout.
+ * One page of workflows, newest first, by id or by a label. It is not a snapshot, but paging to the
+ * end returns exactly once each workflow that matched, and kept its place, throughout.
  *
  * @param next the cursor for the next page, which may be set even after an empty page; null after
  *     the last
  * @param silent the shards whose workflows are missing, which only {@link Coverage#PARTIAL} allows
- * @param count how many workflows all pages have together, if the whole list was read
+ * @param count how many workflows all pages have together, if the list is counted
  */
 public record Page(
     List<Status> workflows, @Nullable String next, List<Integer> silent, OptionalLong count) {
 
-  private Page(List<Status> workflows, @Nullable String next, List<Integer> silent) {
-    this(workflows, next, silent, OptionalLong.empty());
+  static List<Browsed> pagesIn(ScatterGather.Result result) {
+    return result.answers().values().stream().map(InspectResponse::getBrowsed).toList();
+  }
+
+  static long countIn(List<Browsed> pages) {
+    return pages.stream().mapToLong(Browsed::getCount).sum();
   }
 
   /** Returns empty if the page is short because a shard was asked for too few. */
@@ -45,9 +50,11 @@ public record Page(
    * Merges the shards' pages, only as far as every shard has scanned, so that no workflow is
    * skipped.
    */
-  static Page merge(ScatterGather.Result result, Browse browse, int limit) {
+  private static Page merge(ScatterGather.Result result, Browse browse, int limit) {
     Function<Status, String> place = status -> WorkflowListing.placeOf(status, browse);
-    var pages = result.answers().values().stream().map(InspectResponse::getBrowsed).toList();
+    var pages = pagesIn(result);
+    var count =
+        SortedLists.isCounted(browse) ? OptionalLong.of(countIn(pages)) : OptionalLong.empty();
     var horizon =
         pages.stream()
             .map(Browsed::getReached)
@@ -62,8 +69,11 @@ public record Page(
             .sorted(Comparator.comparing(place, ID_ORDER))
             .toList();
     return workflows.size() <= limit
-        ? new Page(workflows, horizon, result.silent())
+        ? new Page(workflows, horizon, result.silent(), count)
         : new Page(
-            workflows.subList(0, limit), place.apply(workflows.get(limit - 1)), result.silent());
+            workflows.subList(0, limit),
+            place.apply(workflows.get(limit - 1)),
+            result.silent(),
+            count);
   }
 }

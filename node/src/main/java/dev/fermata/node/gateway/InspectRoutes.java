@@ -8,11 +8,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.inspect.Coverage;
-import dev.fermata.core.inspect.LabelOrder;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.sandbox.Guard;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.tuple.Labels;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;
@@ -61,7 +61,10 @@ final class InspectRoutes {
             .setLimit(limit(exchange.parameter("limit")));
     boolean byIndex = browse.getPrefix().isEmpty() || !labels.isEmpty();
     var order = requireNonNullElse(exchange.parameter("order"), "");
-    var byLabel = List.of("", "newest", "id").contains(order) ? null : labelOrder(order);
+    if (!List.of("", "newest", "id").contains(order)) {
+      browse.setOrderLabel(labelOf(order)).setDescending(order.startsWith("-"));
+    }
+    browse.setCounted(isOneOf(exchange, "count", "true", "false", false));
     browse.setNewestFirst(order.equals("newest") || (byIndex && !order.equals("id")));
     wallMillis(exchange, "since").ifPresent(browse::setSinceWallMillis);
     wallMillis(exchange, "until").ifPresent(browse::setUntilWallMillis);
@@ -70,18 +73,14 @@ final class InspectRoutes {
     }
     Consumer<Outcome<Page>> answer =
         answering(inspectionExecutor.forLists(), exchange, Reports::page);
-    if (isOneOf(exchange, "count", "true", "false", false) || byLabel != null) {
-      exchange.tenant().listWhole(browse, byLabel, coverage(exchange), answer);
-    } else {
-      exchange.tenant().list(browse, coverage(exchange), answer);
-    }
+    exchange.tenant().list(browse, coverage(exchange), answer);
   }
 
-  private static LabelOrder labelOrder(String order) {
+  private static String labelOf(String order) {
     if (!order.startsWith("label.") && !order.startsWith("-label.")) {
       throw new IllegalArgumentException("'order' must be newest, id, label.NAME or -label.NAME.");
     }
-    return new LabelOrder(order.substring(order.indexOf('.') + 1), order.startsWith("-"));
+    return Labels.of(order.substring(order.indexOf('.') + 1), "").getName();
   }
 
   private void inspect(Exchange exchange) {

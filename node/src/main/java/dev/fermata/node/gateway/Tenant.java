@@ -12,7 +12,6 @@ import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.CallList;
 import dev.fermata.core.inspect.Coverage;
 import dev.fermata.core.inspect.Inspector;
-import dev.fermata.core.inspect.LabelOrder;
 import dev.fermata.core.inspect.Page;
 import dev.fermata.core.inspect.WorkflowExport;
 import dev.fermata.core.migration.MigrationResult;
@@ -183,15 +182,6 @@ final class Tenant {
 
   void list(Browse.Builder browse, Coverage coverage, Consumer<Outcome<Page>> then) {
     backend.inspector.list(browse.setNamespace(namespace.name()).build(), coverage, then);
-  }
-
-  void listWhole(
-      Browse.Builder browse,
-      @Nullable LabelOrder order,
-      Coverage coverage,
-      Consumer<Outcome<Page>> then) {
-    backend.inspector.listWhole(
-        browse.setNamespace(namespace.name()).build(), order, coverage, then);
   }
 
   void calls(ListCalls.Builder list, Coverage coverage, Consumer<Outcome<CallList>> then) {

@@ -29,7 +29,10 @@ public final class MemoryBudget {
     IDLE_RUNS(18, 0),
     /** Workers' other runs, charged in the same way. Those that were let in may grow. */
     ACTIVE_RUNS(9, 18),
-    /** The claims that shards' leaders watch. */
+    /**
+     * The claims that shards' leaders watch, and the lists that homes keep sorted. Those give way
+     * once half of it is spent.
+     */
     WATCHES(4, 4),
     /** The workflows that the replicas of homes have cached. */
     CACHED_WORKFLOWS(3, 3),

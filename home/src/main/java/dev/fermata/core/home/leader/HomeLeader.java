@@ -85,6 +85,7 @@ public final class HomeLeader implements Home.Listener {
   private final Announcements announcements;
   private final MissingWorkflows missing;
   private final AppendNotes appendNotes;
+  private final SortedLists lists;
   private final ReopenedCalls reopenedCalls;
   private final List<LeaderTask> tasks;
   private final Purger purger;
@@ -168,6 +169,7 @@ public final class HomeLeader implements Home.Listener {
     missing = new MissingWorkflows(home.workflows, starters, loop);
     reopenedCalls = new ReopenedCalls(home.workflows, router, loop);
     appendNotes = new AppendNotes(home.workflows, triggerRuns);
+    lists = new SortedLists(home.workflows, loop, lane.memory());
     tasks =
         List.of(
             longPolls,
@@ -182,6 +184,7 @@ public final class HomeLeader implements Home.Listener {
             startGuard,
             announcements,
             appendNotes,
+            lists,
             new ChildStarter(home.workflows, router, homeLog, positions, lane.budgets()));
   }
 
@@ -289,9 +292,7 @@ public final class HomeLeader implements Home.Listener {
     switch (request.getKindCase()) {
       case BROWSE ->
           homeLog.confirm(
-              () ->
-                  reply.accept(
-                      response.setBrowsed(home.workflows.browse(request.getBrowse())).build()));
+              () -> reply.accept(response.setBrowsed(lists.page(request.getBrowse())).build()));
       case EXTRACT ->
           homeLog.confirm(
               () -> reply.accept(response.setExtracted(extract(request.getExtract())).build()));

@@ -12,13 +12,13 @@ import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.schema.WorkflowRecord;
-import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Namespace;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * their records. A page examines a bounded number of workflows, and reports how far it got. It
  * writes nothing.
  *
- * <p>A workflow's <em>place</em> is its sort key in the list, as a text that never changes. So the
- * pages of all shards can be merged, and a place serves as a cursor.
+ * <p>A workflow's <em>place</em> is its sort key in the list, as a text. So the pages of all shards
+ * can be merged, and a place serves as a cursor.
  */
 public final class WorkflowListing {
   /**
@@ -54,6 +54,7 @@ public final class WorkflowListing {
   private final Store store;
   private final StartIndex index;
   private final Browse browse;
+  private final ListFilter filter;
   private final Namespace namespace;
   private final int limit;
 
@@ -72,19 +73,52 @@ public final class WorkflowListing {
     this.store = store;
     this.index = index;
     this.browse = browse;
-    namespace = browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.DEFAULT;
+    filter = new ListFilter(browse);
+    namespace = filter.namespace();
     limit = Math.clamp(browse.getLimit(), 1, MAX_RECORDS);
   }
 
   public static String placeOf(Status status, Browse browse) {
-    return place(StartIndex.timeOf(status), status.getWorkflow(), browse);
+    return placeOf(Entry.of(status, status.getProgram()), browse);
+  }
+
+  static String placeOf(Entry entry, Browse browse) {
+    var id = Namespace.localName(entry.workflow());
+    if (!browse.getOrderLabel().isEmpty()) {
+      return LabelOrder.placeOf(entry.labels(), browse) + id;
+    }
+    return browse.getNewestFirst()
+        ? HexFormat.of().toHexDigits(Long.MAX_VALUE - entry.startedMillis()) + id
+        : id;
   }
 
   /** Whether its {@code after} can be the end of an earlier page in the same order. */
   public static boolean hasValidCursor(Browse browse) {
-    return !browse.getNewestFirst()
-        || browse.getAfter().isEmpty()
-        || TIME.matcher(browse.getAfter()).lookingAt();
+    var after = browse.getAfter();
+    return after.isEmpty()
+        || (browse.getOrderLabel().isEmpty()
+            ? !browse.getNewestFirst() || TIME.matcher(after).lookingAt()
+            : LabelOrder.isCursor(after));
+  }
+
+  /**
+   * A page of a list whose order is kept in memory.
+   *
+   * @param stored its workflows after the cursor, by their stored state, without the unsaved ones
+   */
+  static Browsed page(
+      Store store,
+      StartIndex index,
+      Iterator<String> stored,
+      Collection<WorkflowState> unsaved,
+      Browse browse) {
+    var listing = new WorkflowListing(store, index, browse);
+    for (boolean goesOn = true; goesOn && stored.hasNext(); ) {
+      var id = stored.next();
+      var status = listing.read(id, store.get(Table.RECORDS.key(id)));
+      goesOn = listing.examine(index.find(status), MAX_RECORDS);
+    }
+    return listing.browsedWith(unsaved);
   }
 
   static Browsed page(
@@ -95,22 +129,26 @@ public final class WorkflowListing {
     var workflowListing = new WorkflowListing(store, index, browse);
     if (browse.getNewestFirst()) {
       Arrays.stream(Section.values())
-          .filter(workflowListing::wants)
+          .filter(workflowListing.filter::wants)
           .forEach(workflowListing::scanIndex);
     } else {
       workflowListing.scanRecords();
     }
+    return workflowListing.browsedWith(unsaved);
+  }
+
+  private Browsed browsedWith(Collection<WorkflowState> unsaved) {
     for (var workflow : unsaved) {
-      if (!workflowListing.namespace.owns(workflow.id())) {
+      if (!namespace.owns(workflow.id())) {
         continue; // It may have the place of one that is listed.
       }
       var entry = workflow.indexEntry();
-      workflowListing.found.remove(workflowListing.placeOf(entry));
-      if (workflowListing.consider(entry)) {
-        workflowListing.statuses.put(workflow.id(), workflow.status());
+      found.remove(placeOf(entry));
+      if (consider(entry)) {
+        statuses.put(workflow.id(), workflow.status());
       }
     }
-    return workflowListing.browsed();
+    return browsed();
   }
 
   private void scanIndex(Section section) {
@@ -142,7 +180,7 @@ public final class WorkflowListing {
    * agendas and skips all others.
    */
   private void scanRecords() {
-    boolean unfinished = !wants(Section.COMMITTED) && !wants(Section.ABORTED);
+    boolean unfinished = !filter.wants(Section.COMMITTED) && !filter.wants(Section.ABORTED);
     var table = unfinished ? Table.AGENDAS : Table.RECORDS;
     boolean resumed = ID_ORDER.compare(browse.getAfter(), browse.getPrefix()) >= 0;
     store.scan(
@@ -150,7 +188,7 @@ public final class WorkflowListing {
         table.end(),
         (key, value) -> {
           var id = Table.workflowOf(key);
-          if (!isWanted(id)) {
+          if (!filter.isWanted(id)) {
             return false;
           }
           var status = read(id, unfinished ? store.get(Table.RECORDS.key(id)) : value);
@@ -181,7 +219,7 @@ public final class WorkflowListing {
   }
 
   private boolean consider(Entry entry) {
-    boolean fits = matches(entry) && ID_ORDER.compare(placeOf(entry), browse.getAfter()) > 0;
+    boolean fits = filter.matches(entry) && ID_ORDER.compare(placeOf(entry), browse.getAfter()) > 0;
     if (fits) {
       found.put(placeOf(entry), entry);
     }
@@ -219,51 +257,8 @@ public final class WorkflowListing {
     return reached.isEmpty() || ID_ORDER.compare(place, reached) <= 0;
   }
 
-  private boolean wants(Section section) {
-    boolean running = section == Section.RUNNING || section == Section.PAUSED;
-    boolean hasReason = section == Section.PAUSED || section == Section.ABORTED;
-    boolean inState =
-        switch (browse.getState()) {
-          case RUNNING -> running;
-          case COMMITTED -> section == Section.COMMITTED;
-          case ABORTED -> section == Section.ABORTED;
-          case ANY, UNRECOGNIZED -> true;
-        };
-    return inState
-        && (!browse.getPaused() || section == Section.PAUSED)
-        && (browse.getReason().isEmpty() || hasReason)
-        && (browse.getProgram().isEmpty() || running);
-  }
-
-  private boolean matches(Entry entry) {
-    var value = entry.value();
-    return wants(entry.section())
-        && Labels.haveAll(entry.labels(), browse.getLabelsList())
-        && isWanted(entry.workflow())
-        && entry.startedMillis() >= browse.getSinceWallMillis()
-        && (!browse.hasUntilWallMillis() || entry.startedMillis() < browse.getUntilWallMillis())
-        && (browse.getType().isEmpty()
-            || browse.getType().equals(Namespace.localName(value.getType())))
-        && (browse.getReason().isEmpty() || browse.getReason().equals(value.getReason()))
-        && (browse.getProgram().isEmpty()
-            || HexFormat.of()
-                .formatHex(value.getProgram().toByteArray())
-                .startsWith(browse.getProgram()));
-  }
-
-  private boolean isWanted(String id) {
-    return namespace.owns(id) && Namespace.localName(id).startsWith(browse.getPrefix());
-  }
-
   private String placeOf(Entry entry) {
-    return place(entry.startedMillis(), entry.workflow(), browse);
-  }
-
-  private static String place(long startedMillis, String storedId, Browse browse) {
-    var id = Namespace.localName(storedId);
-    return browse.getNewestFirst()
-        ? HexFormat.of().toHexDigits(Long.MAX_VALUE - startedMillis) + id
-        : id;
+    return placeOf(entry, browse);
   }
 
   private static Status.Builder brief(Status status) {

@@ -376,9 +376,18 @@ public final class WorkflowTable {
   }
 
   public Browsed browse(Browse browse) {
+    return WorkflowListing.page(store, startIndex, notInIndex(), browse);
+  }
+
+  /** The workflows whose entries in the {@link StartIndex} are missing or may be out of date. */
+  Set<WorkflowState> notInIndex() {
     var notInIndex = new LinkedHashSet<>(unwritten());
     unindexed.ids().map(this::findStored).filter(Objects::nonNull).forEach(notInIndex::add);
-    return WorkflowListing.page(store, startIndex, notInIndex, browse);
+    return notInIndex;
+  }
+
+  Store store() {
+    return store;
   }
 
   public void save() {

@@ -84,8 +84,17 @@ public final class StartIndex {
   /** The number of workflows that are paused. */
   private static final byte[] PAUSED = Key.of(0x7a).bytes();
 
+  /** Hears of each workflow whose entry is written or deleted. */
+  public interface Observer {
+    /**
+     * @param labels those that the entry has had
+     */
+    void changed(String workflow, List<Label> labels, @Nullable Entry now);
+  }
+
   private final Store store;
   private long paused;
+  private @Nullable Observer observer;
 
   public StartIndex(Store store) {
     this.store = store;
@@ -99,6 +108,10 @@ public final class StartIndex {
    */
   public long paused() {
     return paused;
+  }
+
+  public void observe(@Nullable Observer observer) {
+    this.observer = observer;
   }
 
   public static long timeOf(StatusOrBuilder status) {
@@ -116,6 +129,10 @@ public final class StartIndex {
       count(after, moves ? 1 : 0);
     }
     updateCopies(before, after);
+    var either = before == null ? after : before;
+    if (observer != null && either != null) {
+      observer.changed(either.workflow, before == null ? List.of() : before.labels, after);
+    }
   }
 
   private void updateCopies(@Nullable Entry before, @Nullable Entry after) {
@@ -166,6 +183,9 @@ public final class StartIndex {
     }
     var section = (locator & 1) == 1 ? Section.COMMITTED : Section.ABORTED;
     store.delete(key(prefix(listOf(Namespace.of(workflow)), section), locator >>> 1, workflow));
+    if (observer != null) {
+      observer.changed(workflow, List.of(), null);
+    }
   }
 
   /** The stored entry of the workflow that has this stored status. */

@@ -1,11 +1,9 @@
-package dev.fermata.core.inspect;
+package dev.fermata.core.home.state;
 
+import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Label;
-import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Json;
-import dev.fermata.core.tuple.Labels;
-import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.tuple.Ordering;
 import java.math.BigDecimal;
 import java.util.HexFormat;
@@ -16,36 +14,30 @@ import java.util.regex.Pattern;
  * Orders workflows by a label, as a read orders tuples by a field. A value that is written as a
  * decimal number is one. A workflow with several values has the place of the one that comes first.
  */
-public final class LabelOrder {
+final class LabelOrder {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
   private static final Pattern PLACE = Pattern.compile("[0-9a-f]+\\.");
+  private static final Ordering ASCENDING = new Ordering(ClientQueries.sort(List.of(), false));
+  private static final Ordering DESCENDING = new Ordering(ClientQueries.sort(List.of(), true));
 
-  private final String name;
-  private final Ordering ordering;
-
-  /** Throws an {@link IllegalArgumentException} if no label can have this name. */
-  public LabelOrder(String name, boolean descends) {
-    this.name = Labels.of(name, "").getName();
-    this.ordering = new Ordering(ClientQueries.sort(List.of(), descends));
-  }
+  private LabelOrder() {}
 
   static boolean isCursor(String after) {
-    return after.isEmpty() || PLACE.matcher(after).lookingAt();
+    return PLACE.matcher(after).lookingAt();
   }
 
-  /** A text that sorts as the workflow does. */
-  String placeOf(Status status) {
+  /** A text that sorts as a workflow with these labels does. Its id must follow. */
+  static String placeOf(List<Label> labels, Browse browse) {
+    var ordering = browse.getDescending() ? DESCENDING : ASCENDING;
     var first =
-        status.getReport().getLabelsList().stream()
-            .filter(label -> label.getName().equals(name))
-            .map(label -> placeOf(valueOf(label)))
+        labels.stream()
+            .filter(label -> label.getName().equals(browse.getOrderLabel()))
+            .map(label -> placeOf(valueOf(label), ordering))
             .min(String::compareTo);
-    return first.orElse(placeOf(Json.Literal.NULL))
-        + "."
-        + Namespace.localName(status.getWorkflow());
+    return first.orElse(placeOf(Json.Literal.NULL, ordering)) + ".";
   }
 
-  private String placeOf(Json value) {
+  private static String placeOf(Json value, Ordering ordering) {
     return HexFormat.of().formatHex(ordering.valueIn(value).toByteArray());
   }
 
