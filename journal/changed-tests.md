@@ -1646,3 +1646,13 @@ Errors, pauses and help texts now say "call with side effects", "leaves out" and
 ## A repeated start is marked
 
 The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try had no definite answer, as the three clients do. It sends the same requests at the same times. Only runs in which it loses a connection or gets a 5xx can differ, and there [an accepted purchase is acknowledged sooner](the-lanes-limit.md#the-flood-whose-p99-was-23-s).
+
+## Searches across keys, end times and workers' tokens
+
+| Test | Change |
+| --- | --- |
+| `ApproversAndOperatorsIT` | It looks for "Ended" where it looked for "Last step", which that line replaces. |
+| `SecurityIT`, `NamespacesIT` | A token of the role `work` must name a service, so theirs name `printer`. `NamespacesIT` also demands 403 for another service. |
+| `AuctionLoad` | It has two more workflows, which search all lots. That changes the seeds in which it takes part. |
+| `PatchLoad` | After a restore its workflows must commit, where it cancelled them. |
+| `Bank` | Its restore has moved to `Backups`, which takes any number of shards. |

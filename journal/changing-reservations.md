@@ -45,3 +45,22 @@ A run that is rewound to before a cut needs the first number again. We saw no so
 
 `ChangedReservationsTest` runs each case also with a checkpoint at every wait, in a namespace. The simulation's parties change their minds up to three times, and name the seats that must never be free meanwhile, which `TicketWatch` checks.
 A workflow that reserves nothing pays one test of an empty map for each match and join.
+
+## Together with the other features
+
+A second reader listed which pairs were tested.
+
+| | Rewinds | Splits | Namespaces | Restores |
+| --- | --- | --- | --- | --- |
+| Resize and renew | Simulation | Simulation | Test kit, with one failover | None: `TicketWatch` is off after a restore |
+| Ordered reads | Simulation | Simulation | Simulation | Only clients' reads. Workflows were cancelled. |
+| Patches, ramps and `--to` | Simulation | Simulation | Simulation | Only that the ramp is kept. Workflows were cancelled. |
+
+No test had all three in one workflow. `FeaturesTogetherTest` does, on one node in virtual time. A seed orders twelve failovers, splits, restores, changed offers, migrations and reports, and half the seeds have a namespace.
+It checks the reserved copies after each, and every result against a model. CI runs ten seeds.
+
+Of 400 seeds, 276 and 314 failed. In both, a backup was cut while a renewal released its old ticket, so the home had the release and the shard did not. That ticket then outlived a later cut: 5 copies were reserved for an order of 1.
+Nothing was oversold, and the manual allowed it, but it could last 30 days. `StrayTickets` now also ends a ticket that a running workflow has given up, and all 400 pass.
+
+The cut can instead lack the grant of the new ticket. Ending the old one would then open the gap that a change must not have, so it stays unless the shard knows every ticket that the workflow still has on that channel.
+Granting the missing one anew was not built: the shard cannot tell it from one that has expired and been forgotten.

@@ -79,3 +79,8 @@ A trial as a new user found the console all green for a minute while its node wa
 | More, after the snapshot has expired | Going on from the same key in a new snapshot, which would mix two | All rows are read again, and the page says so |
 
 `ConsoleInTroubleIT` runs in Chromium and, as `FirefoxIT`, in Firefox. Firefox needed no change to the console.
+
+## When a workflow ended
+
+Shard time is no wall time, and a worker dates only the appends that have calls. Using that date was a wrong guess, which gave no end to a workflow that ends after a sleep. So the home's leader dates each command that may end a workflow.
+The status keeps the difference from the start, in two to six bytes. Its cost to a purchase was not timed.

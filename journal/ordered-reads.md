@@ -64,9 +64,28 @@ A time in UTC is now padded, and not parsed. Both changes came after the runs ab
 After a restore, ordered reads are compared with a plain read. The planted bugs `ordered-read-allows-phantoms` and `merge-passes-an-unread-row` were caught by seeds 1 and 3.
 By hand, 60,000 orders that 804cb734 had stored were read in all these ways, and again after a split from 4 to 7 shards.
 
+## Across keys, in a workflow
+
+At first only clients could search all keys. Only the chosen design was built, so the others have no figures.
+
+| Design | Verdict |
+| --- | --- |
+| A claim on the name, held in every shard | Not built. It is the only design in which an empty result binds a commit. But claims are by channel in some 45 classes: escrow, turns, watches, combined holds, chains, splits and reviews. Each prepare would have to look for a hold on its channels' names, and each such commit would need every shard. |
+| The home repeats the read at the commit's position | Not built. A read waits for the holds that overlap it. Two workflows that each check a value and then put it would wait for each other, and that is the very use. |
+| A read-only call to the shards, as for a ticket | Not built. Its answer would count as a call's, and so miss the rules on replies and malformed tuples. |
+| **A match at a snapshot** | Built. `readFirst` uses a read-only workflow's own, so that stays serializable. `peekFirst` takes a new one, and is recorded as a peek. A workflow binds what it has found by a read or a take at that key. |
+
+Both are one verb of the matcher (`EveryKeyPages`), and the worker serves them with the clients' `MergedPage`. That now also merges rows without an order, so a workflow's lookup shares a client's index.
+Two names say which one binds. One name with a meaning for each kind of workflow would have hidden that.
+
+A snapshot's rows had no dates, so each tuple that a peek found after a mail would have counted as a reply, and have paused the workflow at its next rewind. A peek now asks for them. A tuple that was put again since the snapshot gets the snapshot's position as its bound.
+
+`EveryKeyTest` has the rules. In the simulation, `rankAll` must be right at its position, and `glance` at some position before its commit.
+Its first name, `survey`, was that of another load's workflow, and took that type over in 3 of 200 seeds.
+
 ## Still open
 
-- A workflow cannot read across keys. Its claim would need a hold on a name in every shard.
+- No commit can depend on the absence of a tuple across keys.
 - An index that nobody uses stays until its place is wanted, and one across keys costs each put a write until then.
 - An order has one field. A range on another field is only a filter.
 - An inbox's page costs what the inbox holds.

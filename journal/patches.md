@@ -43,3 +43,11 @@ A late repeat of a request cannot undo a later one, since a migration records it
 
 `PatchLoad` takes part in a quarter of the simulation's seeds. It ramps two editions of a program and migrates to them, in the default namespace or another, while a tuple that they have read changes and restarts their timers.
 It demands that no letter is sent in two wordings, that no migration is refused, that nothing is paused, and that a place which only new code has reached gets the patch. A restored cluster must still have its ramp.
+It once cancelled the workflows of a restored cluster. It now resumes them, and each must commit every letter that it has sent there.
+
+## A ramp's records
+
+A deploy checked only that the new program reads the old tuples. Beside a ramp the default program goes on getting new workflows, and a new enum constant would pause them. So a ramp is now also checked the other way.
+
+Running the same check with the records swapped is too strict. It counts all that the first record accepts, such as an alias or a missing `@Omittable` field, and a program never writes those. `Compatibility.unreadable` counts only what is written.
+A warning would have let the ramp pause workflows that are not part of it, so the deploy is refused.
