@@ -1656,3 +1656,7 @@ The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try h
 | `AuctionLoad` | It has two more workflows, which search all lots. That changes the seeds in which it takes part. |
 | `PatchLoad` | After a restore its workflows must commit, where it cancelled them. |
 | `Bank` | Its restore has moved to `Backups`, which takes any number of shards. |
+
+## Peeks after a new call
+
+`DialogueJudge` excused a step that polls with `peek` for timing out although its reply had come in time, if its script changes with the fare. That was [a wrong answer](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found), and the excuse is gone. The change only deletes it, so the judge is stricter.
