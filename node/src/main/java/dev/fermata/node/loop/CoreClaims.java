@@ -54,6 +54,16 @@ final class CoreClaims implements AutoCloseable {
     return cores;
   }
 
+  /** Claims one of these cores, if any is free, unless it has a claim. */
+  void holdAny(Set<Integer> allowed) throws IOException {
+    for (var cores = allowed.iterator(); held.isEmpty() && cores.hasNext(); ) {
+      var lock = tryLock(cores.next(), false);
+      if (lock != null) {
+        held.add(lock);
+      }
+    }
+  }
+
   Set<Integer> unclaimed(Set<Integer> allowed) throws IOException {
     var free = new TreeSet<Integer>();
     for (int core : allowed) {

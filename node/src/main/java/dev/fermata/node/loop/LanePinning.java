@@ -41,6 +41,12 @@ public final class LanePinning {
 
     void release() throws IOException;
 
+    /** Tells the other nodes on these cores whether this one is busy, pinned or not. */
+    void showBusy(boolean busy) throws IOException;
+
+    /** Whether a node on these cores shows that it is busy. */
+    boolean isAnyNodeBusy() throws IOException;
+
     /** Moves each lane to its core, if it has one, and all other threads to {@code others}. */
     void place(List<Integer> laneCores, Set<Integer> others);
   }
@@ -107,7 +113,7 @@ public final class LanePinning {
     var isBusy = owner.isBusy();
     try {
       sleepUntil(() -> isBusy.getAsBoolean() || owner.warmsUpBesideOthers().getAsBoolean());
-      var machine = new LinuxMachine(lanes, owner.sharedFolder().call().resolve("cores"));
+      var machine = new LinuxMachine(lanes, owner.sharedFolder().call());
       new WarmupCores(machine, owner.cores()).confineWhile(owner.warmsUpBesideOthers());
       sleepUntil(isBusy);
       var _ = machine.worstWait(); // The waits of the warm-up must not count.
@@ -132,12 +138,13 @@ public final class LanePinning {
   }
 
   void step(boolean busy) {
-    if (!busy) {
-      unpin("the node is no longer busy");
-      periodsUntilTrial = 0;
-      return;
-    }
     try {
+      machine.showBusy(busy);
+      if (!busy) {
+        unpin("the node is no longer busy");
+        periodsUntilTrial = 0;
+        return;
+      }
       double wait = machine.worstWait();
       double idleShare = machine.idleShare(spare);
       if (laneCores.isEmpty()) {

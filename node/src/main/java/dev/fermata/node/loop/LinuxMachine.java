@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The cores and this process's threads, through Linux's {@code /proc} and affinity masks. */
 final class LinuxMachine implements LanePinning.Machine {
@@ -59,20 +60,31 @@ final class LinuxMachine implements LanePinning.Machine {
   /** The JVM's first thread only waits. It is never moved, so it shows what the operator allows. */
   private final String firstThread = Long.toString(ProcessHandle.current().pid());
 
-  private final List<String> lanes;
+  /** A lane that replays its log may take seconds to name its thread. */
+  private final List<CompletableFuture<String>> laneThreads;
+
   private final CoreClaims claims;
+
+  /** A busy node holds any one core here, only as a sign. */
+  private final CoreClaims busySigns;
+
   private final Map<String, Times> laneTimes = new HashMap<>();
   private Map<Integer, Times> coreTimes = Map.of();
 
   /** The threads that were found last time, and whether each starts child processes. */
   private Map<String, Boolean> threads = Map.of();
 
-  LinuxMachine(List<LaneLoop> loops, Path claimsFile) throws IOException {
+  LinuxMachine(List<LaneLoop> loops, Path sharedFolder) throws IOException {
     if (!Files.readSymbolicLink(SELF).toString().equals(firstThread)) {
       throw new IOException("/proc belongs to another namespace");
     }
-    lanes = loops.stream().map(loop -> supplyAsync(LinuxMachine::thisThread, loop).join()).toList();
-    claims = new CoreClaims(claimsFile);
+    laneThreads = loops.stream().map(loop -> supplyAsync(LinuxMachine::thisThread, loop)).toList();
+    claims = new CoreClaims(sharedFolder.resolve("cores"));
+    busySigns = new CoreClaims(sharedFolder.resolve("busy"));
+  }
+
+  private List<String> lanes() {
+    return laneThreads.stream().map(CompletableFuture::join).toList();
   }
 
   private static String thisThread() {
@@ -97,7 +109,7 @@ final class LinuxMachine implements LanePinning.Machine {
   @Override
   public double worstWait() throws IOException {
     double worst = 0;
-    for (var lane : lanes) {
+    for (var lane : lanes()) {
       String[] nanos = read(lane, "schedstat").split(" ", -1);
       var now = new Times(Long.parseLong(nanos[1]), Long.parseLong(nanos[0]));
       worst = Math.max(worst, now.minus(requireNonNullElse(laneTimes.put(lane, now), now)).ratio());
@@ -128,7 +140,7 @@ final class LinuxMachine implements LanePinning.Machine {
   @Override
   public List<Integer> claim(Set<Integer> allowed) throws IOException {
     var current = new ArrayList<Integer>();
-    for (var lane : lanes) {
+    for (var lane : lanes()) {
       var stat = read(lane, "stat");
       String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
       current.add(Integer.parseInt(fields[LAST_CORE_FIELD]));
@@ -147,11 +159,27 @@ final class LinuxMachine implements LanePinning.Machine {
   }
 
   @Override
+  public void showBusy(boolean busy) throws IOException {
+    if (busy) {
+      busySigns.holdAny(allowedCores());
+    } else {
+      busySigns.release();
+    }
+  }
+
+  @Override
+  public boolean isAnyNodeBusy() throws IOException {
+    var allowed = allowedCores();
+    return !busySigns.unclaimed(allowed).equals(allowed);
+  }
+
+  @Override
   public void place(List<Integer> laneCores, Set<Integer> others) {
     findThreads();
+    var pinned = laneCores.isEmpty() ? List.<String>of() : lanes();
     threads.forEach(
         (thread, startsProcesses) -> {
-          int lane = laneCores.isEmpty() ? -1 : lanes.indexOf(thread);
+          int lane = pinned.indexOf(thread);
           if (!startsProcesses && !thread.equals(firstThread)) {
             move(thread, lane < 0 ? others : Set.of(laneCores.get(lane)));
           }

@@ -8,9 +8,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
- * Keeps a node that warms up to its share of the machine's cores, once a busy neighbour has pinned
- * its lanes. Compilers, the warm-up and a log to catch up on would take twice that share, just when
- * the neighbours carry this node's load too. See journal/restarts-and-deaths.md.
+ * Keeps a node that warms up to its share of the machine's cores, once a neighbour is busy.
+ * Compilers, the warm-up and a log to catch up on would take twice that share, just when the
+ * neighbours carry this node's load too. See journal/restarts-and-deaths.md.
  */
 final class WarmupCores {
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -38,13 +38,13 @@ final class WarmupCores {
     }
   }
 
-  /** The node stays confined when its neighbours unpin, since they are likely to be busy still. */
+  /** It is repeated, since new threads appear, and neighbours pin their lanes to other cores. */
   private void step() throws IOException {
-    var allowed = machine.allowedCores();
-    var unclaimed = machine.unclaimed(allowed);
-    isConfined |= unclaimed.size() < allowed.size();
+    isConfined = isConfined || machine.isAnyNodeBusy();
     if (isConfined) {
-      machine.place(List.of(), unclaimed.isEmpty() ? allowed : shareOf(unclaimed));
+      var allowed = machine.allowedCores();
+      var unclaimed = machine.unclaimed(allowed);
+      machine.place(List.of(), shareOf(unclaimed.size() < share ? allowed : unclaimed));
     }
   }
 

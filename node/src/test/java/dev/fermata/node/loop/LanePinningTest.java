@@ -21,6 +21,7 @@ class LanePinningTest {
     double pinnedWait = 0.02;
     double idleShare = 0.3;
     boolean lacksDescriptors;
+    boolean busy;
     List<Integer> claimed = List.of();
     List<Integer> lanes = List.of();
     Set<Integer> others = ALL;
@@ -62,6 +63,16 @@ class LanePinningTest {
     }
 
     @Override
+    public void showBusy(boolean busy) {
+      this.busy = busy;
+    }
+
+    @Override
+    public boolean isAnyNodeBusy() {
+      return busy;
+    }
+
+    @Override
     public void place(List<Integer> laneCores, Set<Integer> otherCores) {
       lanes = laneCores;
       others = otherCores;
@@ -91,20 +102,30 @@ class LanePinningTest {
   }
 
   @Test
-  void aNodeThatWarmsUpKeepsToItsShareOnceANeighbourHasPinnedItsLanes() throws Exception {
-    var claims = List.of(List.<Integer>of(), List.of(0), List.<Integer>of()).iterator();
+  void aNodeThatWarmsUpKeepsToItsShareOnceANeighbourIsBusyAndOffItsPinnedLanes() throws Exception {
+    List<Runnable> neighbour =
+        List.of(() -> {}, () -> machine.busy = true, () -> machine.claimed = List.of(0), () -> {});
     var placed = new ArrayList<Set<Integer>>();
     new WarmupCores(machine, 2)
         .confineWhile(
             () -> {
+              neighbour.get(placed.size()).run();
               placed.add(machine.others);
-              boolean warmsUp = claims.hasNext();
-              machine.claimed = warmsUp ? claims.next() : List.of();
-              return warmsUp;
+              return placed.size() < neighbour.size();
             });
 
-    assertThat(placed).containsExactly(ALL, ALL, Set.of(1, 2), Set.of(0, 1));
-    assertUnpinned();
+    assertThat(placed).containsExactly(ALL, ALL, Set.of(0, 1), Set.of(1, 2));
+    assertThat(machine.others).isEqualTo(ALL);
+  }
+
+  @Test
+  void aNodeShowsThatItIsBusyEvenIfItsLanesAreNotPinned() {
+    machine.unpinnedWait = 0.01;
+    stayBusy(1);
+    assertThat(machine.busy).isTrue();
+
+    pinning.step(false);
+    assertThat(machine.busy).isFalse();
   }
 
   @Test
