@@ -1,7 +1,7 @@
 # Cold starts
 
 **A node now also warms up with ordinary work over real loops, sockets and a real gateway. That does far more than any setting of the compilers.**
-On one node it took the p99 of the first two seconds from 3.8 s to under 0.25 s. On three nodes the target was met in the last three runs, and in one of three before those. **But a rolling restart, which had met its target, now misses it, and this change may be the cause.**
+On one node it took the p99 of the first two seconds from 3.8 s to under 0.25 s. On three nodes the target was met in the last three runs, and in one of three before those. A rolling restart then missed its target. [Switching the practice off did not help](restarts-and-deaths.md#a-restarting-node-took-its-neighbours-cores).
 Earlier tries are in [jvm.md](jvm.md#cold-starts) and [restarts-and-deaths.md](restarts-and-deaths.md#cold-starts).
 
 ## What the compilers did
@@ -53,6 +53,7 @@ Two such clusters ran at once, and a build shared the drivers' cores during some
 We chose the script beside the practice, with late profiles. The script stays for its crowds, rewinds and lost disks, which the practice does not meet.
 
 The practice opens two ports on loopback for 15 s. Its gateway would let any user of the machine deploy a program into the node's process, so each request must name a random secret.
+Its stub service has a secret path too. At first it had none, and posted any caller's token to that gateway, as part of a path and with the gateway's secret.
 It keeps its data on the heap, so a small heap gets fewer bookings. A JVM without C2 gets 200.
 
 ## Three nodes
@@ -101,3 +102,19 @@ The final code, 8b6dfc3db, then ran twice beside a copy without the practice and
 That comparison is the next thing to run. If the practice is the cause, start it only once a current view shows cold peers, since the patch still practises until the view is current.
 
 The changes to admission that this page mentions were taken back for a while, and [are restored](bugs.md#open-seeds).
+
+## Three more runs
+
+`bench cold-start --variant given --rate 2700 --shards 9 --warm-up 8 --loops 2` ran on 12 cores, beside a rolling restart on the machine's other half. The build had the gentler back-pressure, and the first form of [the share of cores](restarts-and-deaths.md#a-restarting-node-took-its-neighbours-cores). Every promise held.
+
+| | Target | |
+| --- | --- | --- |
+| Seconds that the cores waited for their host, with another scenario's | | 30; 22; 2 |
+| Ready after, s | 20 | 18.5; **20.3**; 18.7 |
+| Refused | 0 | 0; **223**; 0 |
+| The worst second's p99 in the first 10 s, ms | | 644; 2,900; 1,865 |
+| p99 in the next 10 s | 50 | 32; 31; 42 |
+
+**So the target was missed in one run of three, and the first ten seconds were worse than before.** No older build ran beside these. That form could pin the lanes a second sooner than before, on the strength of waits during the warm-up, which was then undone.
+
+One more thing competes with the compiler in those seconds. From about five seconds after the load begins, each node has a further 0.35 of a core in use for some 15 s. That is probably the move to [huge pages](huge-pages.md), which could wait until the compiler is quiet. It was not tried.

@@ -73,6 +73,20 @@ One run each on 188623ab4, side by side on a quiet machine (`vcpu_wait_s` 27), w
 
 The limit of six nodes was not searched for. With two cores each their calm p99 was already 51 ms, so 2,000 may well be over 60% of it. Two bad spells began at a node's stop, and one 12 s after it. Each lasted 15 to 30 s.
 
+**Six nodes are two clusters of three.** The first view puts shards on the same sets of nodes again and again, so that they share their writes. With nine shards, n1 to n3 have five, and n4 to n6 have four.
+So while n2 restarts, n1 may not lead yet, and n3 leads all five on its one lane, where the busiest node usually leads two. At 60% of the limit that is 150% of what it can do. The same holds for n6 while n5 restarts, and those two turns were the worst.
+This follows from the layout and the figures above, and we ran nothing new. Nodes of two cores run no warm-up, so [its share of the cores](restarts-and-deaths.md#a-restarting-node-took-its-neighbours-cores) does nothing for them. The first turn's 1,759 ms is not explained.
+
+| Option | Verdict |
+| --- | --- |
+| Another order of the nodes | No help. Each set of three has a second node. |
+| Run the lone leader's workflows on other nodes | Only for the first set. For the last one, no other node runs the old release. |
+| Raise a group once one voter has the new release | Rejected. The loss of that one node would then stall the group. |
+| Scatter the shards, so that two nodes share only one or two | It would work: each shard of a stopped pair falls to another third node. But it costs every cluster its shared writes, all the time. Not built. |
+| Move a shard's third replica to a spare node before the second stops | It costs a copy of each shard. Not built. |
+
+So the rule for three nodes holds for any number: upgrade below a third of the limit. **The target for six nodes is missed.**
+
 ## Not done
 
 - No test rolls the last *release* to this build, since `804cb734` cannot roll. From the next release on, the old side of `RollingUpgradeIT` should be that release.
