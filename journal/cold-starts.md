@@ -116,5 +116,6 @@ The changes to admission that this page mentions were taken back for a while, an
 | p99 in the next 10 s | 50 | 32; 31; 42 |
 
 **So the target was missed in one run of three, and the first ten seconds were worse than before.** No older build ran beside these. That form could pin the lanes a second sooner than before, on the strength of waits during the warm-up, which was then undone.
+One later run without that, on a busy machine, refused nothing, and its worst second had 1,613 ms. It was cut off before the checker's verdict.
 
 One more thing competes with the compiler in those seconds. From about five seconds after the load begins, each node has a further 0.35 of a core in use for some 15 s. That is probably the move to [huge pages](huge-pages.md), which could wait until the compiler is quiet. It was not tried.

@@ -203,7 +203,7 @@ Three more runs on a quiet machine all outlasted our limit of 235 s, and gave no
 **The race.** In `silent-death`, a killed node's return had a p99 of 386, 80 and 78 ms, with 1,222, 0 and 0 refused (the cores waited 30, 22 and 2 s for their host). A fourth run showed a cause for such a spike.
 The thread that confines the node first asked each lane for its thread's id, and lanes that replay a log answer after seconds. By then the survivors had unpinned, and for four seconds there was no claim to see. Now it asks no lane, and goes by load.
 
-RACE_RESULT
+One run of that code on a busy machine refused nothing, and the return had a p99 of 85 ms. Its warm-up took 28 s, so the node was ready by the limit of 25.
 
 ### Successors fill the empty lanes first
 
@@ -212,13 +212,14 @@ Eight shards on three nodes leave one lane without a shard. When the third node 
 
 ### The bystanders of a death
 
-| `silent-death --variant given`, p99 in ms | Target | 2,700 a second, three runs | 2,300 a second and a target lag of 2 ms, one run |
-| --- | --- | --- | --- |
-| Calm | | 50; 26; 19 | 13 |
-| Needs a lost shard | 500 | 389; 374; 291 | 249 |
-| Needs none | 100 | **161; 157; 115** | 59 |
-| Later, while the node is away | 100 | **119**; 92; 72 | 63 |
-| Its client or service was talking to that node | 500 | **972; 854; 901** | **828** |
+| `silent-death --variant given`, p99 in ms | Target | A target lag of 8 ms, at 2,700 a second | 2 ms, at 2,300, one run | **3 ms, as it is now,** at 2,700, one run |
+| --- | --- | --- | --- | --- |
+| Calm | | 50; 26; 19 | 13 | 33 |
+| Needs a lost shard | 500 | 389; 374; 291 | 249 | 283 |
+| Needs none | 100 | **161; 157; 115** | 59 | 87 |
+| Later, while the node is away | 100 | **119**; 92; 72 | 63 | 55 |
+| Its client or service was talking to that node | 500 | **972; 854; 901** | **828** | **816** |
 
-A lane with a backlog let its turns grow to the target lag of 8 ms, and a commit needs some twenty turns. That is about what the bystanders waited. The last column tried a shorter target, but its twin with 8 ms was cut off, so it does not tell the lag from the rate.
+A lane with a backlog let its turns grow to the target lag of 8 ms, and a commit needs some twenty turns. That is about what the bystanders waited. The target was [lowered for floods](admission.md), and they seem to gain from that too.
+The two single runs were on another machine than the three, and their p99 rests on about 250 purchases. So they suggest that the target is met, and do not show it.
 The last row is the driver's own patience. A frozen node can tell nobody anything, and the other nodes have no connection to that client, so only clients can shorten it.
