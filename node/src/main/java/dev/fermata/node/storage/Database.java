@@ -89,9 +89,7 @@ final class Database implements Disk.Reader, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    // Most keys that are looked up do not exist, which the Bloom filters can tell cheaply.
-    return call(() -> Optional.ofNullable(db.keyMayExist(key, null) ? db.get(key) : null))
-        .orElse(null);
+    return call(() -> Optional.ofNullable(db.get(key))).orElse(null);
   }
 
   /** Jumps over long runs of deleted rows. Writes that have not returned yet may be missed. */
