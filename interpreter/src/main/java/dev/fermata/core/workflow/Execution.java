@@ -202,6 +202,11 @@ public final class Execution {
             || (claims.hasUnchecked() && (calls.hasUrgentChanges() || hasNewReport())));
   }
 
+  /** For how many calls and timers its branches wait. */
+  public int awaitedAnswers() {
+    return calls.waiters();
+  }
+
   /** Whether the next drain would send no call, and cancel nothing. */
   public boolean onlyStartsTimers() {
     return calls.onlyStartsTimers();

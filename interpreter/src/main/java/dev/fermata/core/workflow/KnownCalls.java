@@ -348,6 +348,10 @@ public final class KnownCalls {
     return messages.find(mailbox, number);
   }
 
+  int waiters() {
+    return waiters;
+  }
+
   boolean anyAwaited() {
     return waiters > 0;
   }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.schema.Command;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ class IdleRunsTest {
   private final ScriptedCluster cluster =
       new ScriptedCluster(1).deploy(Map.of("shipper", "http://shipper"));
   private int started;
+  private int appends;
 
   @Test
   void aWaitThatOutlastsTheCacheIsNotKeptUntilItBecomesShorter() {
@@ -39,9 +41,34 @@ class IdleRunsTest {
         .allMatch(status -> status.getEnding().getCommitted() && status.getResumes() == 0);
   }
 
+  @Test
+  void aRunParksAtOnceWhereOthersHaveWaitedInVainUntilThatWaitBecomesShorter() {
+    cluster.onProposal(
+        it -> appends += it instanceof Command command && command.getHome().hasAppend() ? 1 : 0);
+    assertThat(earlyAppendsOf(160, 10)).as("only those that make the calls").isEqualTo(160);
+    assertThat(earlyAppendsOf(160, 10)).as("all park but a sample").isEqualTo(160 + 150);
+
+    var _ = earlyAppendsOf(480, 1);
+    assertThat(earlyAppendsOf(100, 1)).isEqualTo(100);
+  }
+
+  /** Runs workflows to their ends, and counts the appends of their first half second. */
+  private int earlyAppendsOf(int count, int restSeconds) {
+    appends = 0;
+    var ids = start("askWhileResting", count, restSeconds);
+    int early = appends;
+    cluster.pass(ofSeconds(restSeconds + 1));
+    assertThat(ids).allMatch(id -> cluster.result(id).equals("answered"));
+    return early;
+  }
+
   private List<String> start(String type, int count) {
+    return start(type, count, 1);
+  }
+
+  private List<String> start(String type, int count, int attempts) {
     var ids = IntStream.range(0, count).mapToObj(_ -> "w" + ++started).toList();
-    ids.forEach(id -> cluster.start(id, type, 1));
+    ids.forEach(id -> cluster.start(id, type, attempts));
     cluster.pass(ofMillis(500));
     return ids;
   }

@@ -81,6 +81,14 @@ public final class Shipping {
     return outcome;
   }
 
+  /** Its parcel says for how many seconds it rests. */
+  @Workflow
+  public static String askWhileResting(Flow flow, Parcel parcel) {
+    var outcome = flow.fork(branch -> outcome(branch, ASK, parcel));
+    flow.sleep(Duration.ofSeconds(parcel.attempts()));
+    return outcome.join();
+  }
+
   private static String outcome(Flow flow, Operation<Parcel, ?> operation, Parcel parcel) {
     try {
       flow.call(operation, parcel);

@@ -53,6 +53,11 @@ public interface ExecutionHandle extends ReviewHandle {
 
   boolean mustAppend();
 
+  /** It only tells one wait from another, so a sandbox does not report it. */
+  default int awaitedAnswers() {
+    return 0;
+  }
+
   Progress drain();
 
   long firstEventBehind(List<Claim> stale);

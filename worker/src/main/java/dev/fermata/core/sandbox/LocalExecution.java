@@ -84,6 +84,11 @@ record LocalExecution(Execution execution, Supervision supervision) implements E
   }
 
   @Override
+  public int awaitedAnswers() {
+    return execution.awaitedAnswers();
+  }
+
+  @Override
   public long firstEventBehind(List<Claim> stale) {
     return execution.firstEventBehind(stale);
   }

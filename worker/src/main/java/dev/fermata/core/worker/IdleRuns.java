@@ -2,12 +2,9 @@ package dev.fermata.core.worker;
 
 import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.home.tables.Phase;
-import dev.fermata.core.home.tables.Revisions;
 import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.port.Loop;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -21,43 +18,11 @@ import java.util.function.Consumer;
 final class IdleRuns {
   private static final int MAX_RUNS = 10_000;
 
-  /** A workflow's later waits count as one, since it may loop. */
-  private static final int WAITS_TOLD_APART = 8;
-
-  /** Far more than a lane has at once. Beyond that, all are learnt anew. */
-  private static final int MAX_WAITS = 4_000;
-
-  /** The wait that follows so many appends of a workflow of this type. */
-  private record Wait(String type, long appends) {}
-
-  /** How many of the runs that were kept at one wait have been woken. */
-  static final class HitRate {
-    /** The average is over about so many runs. */
-    private static final double MEMORY = 64;
-
-    private static final double WORTH_KEEPING = 0.25;
-
-    /** One in so many stays all the same, to show when the waits have become shorter. */
-    private static final int SAMPLE = 16;
-
-    private double rate = 1;
-    private int passedOver;
-
-    void add(boolean wasWoken) {
-      rate += ((wasWoken ? 1 : 0) - rate) / MEMORY;
-    }
-
-    boolean keepsAnother() {
-      passedOver = (passedOver + 1) % SAMPLE;
-      return rate >= WORTH_KEEPING || passedOver == 0;
-    }
-  }
-
   private final Loop loop;
   private final MemoryBudget budget;
   private final MemoryBudget.Account memory;
   private final Consumer<Run> evict;
-  private final Map<Wait, HitRate> hitRates = new HashMap<>();
+  private final HitRates hitRates = new HitRates();
 
   /** Each has the time at which it became idle. The oldest is first. */
   private final IntrusiveList<Run> runs = new IntrusiveList<>();
@@ -74,13 +39,13 @@ final class IdleRuns {
 
   void add(Run run) {
     remove(run);
-    var hitRate = run.home.phase() instanceof Phase.Parked ? hitRateAt(run) : null;
+    var hitRate = run.home.phase() instanceof Phase.Parked ? hitRates.at(run) : null;
     if (hitRate != null && !hitRate.keepsAnother()) {
       evict.accept(run);
       return;
     }
     runs.add(run.asIdle, loop.millis());
-    run.hitRate = hitRate;
+    run.idleRate = hitRate;
     run.memory.idleBytes = run.memory.heldBytes();
     memory.add(run.memory.idleBytes);
     shrink();
@@ -93,7 +58,7 @@ final class IdleRuns {
 
   void remove(Run run) {
     if (run.asIdle.remove()) {
-      run.hitRate = null;
+      run.idleRate = null;
       memory.add(-run.memory.idleBytes);
     }
   }
@@ -126,16 +91,8 @@ final class IdleRuns {
   }
 
   private static void note(Run run, boolean wasWoken) {
-    if (run.hitRate != null) {
-      run.hitRate.add(wasWoken);
+    if (run.idleRate != null) {
+      run.idleRate.add(wasWoken);
     }
-  }
-
-  private HitRate hitRateAt(Run run) {
-    if (hitRates.size() > MAX_WAITS) {
-      hitRates.clear();
-    }
-    long appends = Math.min(Revisions.count(run.home.revision()), WAITS_TOLD_APART);
-    return hitRates.computeIfAbsent(new Wait(run.supervision.type(), appends), _ -> new HitRate());
   }
 }

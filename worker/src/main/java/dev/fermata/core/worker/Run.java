@@ -79,7 +79,10 @@ final class Run {
   Scheduling scheduling = Scheduling.UNQUEUED;
 
   /** While it is idle at a wait: where it counts whether keeping it has paid. */
-  IdleRuns.@Nullable HitRate hitRate;
+  HitRates.@Nullable HitRate idleRate;
+
+  /** The same for putting off its append. */
+  HitRates.@Nullable HitRate unparkedRate;
 
   /** The worker asks it to append its progress as soon as every branch waits. */
   boolean parkNow;
@@ -269,6 +272,7 @@ final class Run {
       parkNow |= Flows.isLarge(answer.getBody().size());
       home.pending.saw(answer);
       execution.answer(answer);
+      worker.unparked.answered(this);
     }
     if (inbox.takeReadAgain()) {
       mustRecheck = true;
@@ -586,7 +590,7 @@ final class Run {
   /** All that has woken it is in the append that is about to leave. */
   void beginsToAppend() {
     woken = false;
-    worker.appending(this);
+    worker.unparked.remove(this);
   }
 
   void continueAfterAPause() {

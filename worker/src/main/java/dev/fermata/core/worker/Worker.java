@@ -5,7 +5,6 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.admission.Share;
 import dev.fermata.core.port.CallTransport;
-import dev.fermata.core.port.IntrusiveList;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.sandbox.Supervisor;
@@ -46,16 +45,11 @@ public final class Worker {
   final SpeculativeReads speculativeReads;
   final Chains chains;
   final LaneScheduler scheduler;
+  final UnparkedRuns unparked;
 
   private final Map<String, Run> runs = new HashMap<>();
 
   private final Map<Share, Steps> steps = new HashMap<>();
-
-  /**
-   * The waiting runs that have progress to append, each with the time at which it began to wait.
-   * Oldest first.
-   */
-  private final IntrusiveList<Run> unparked = new IntrusiveList<>();
 
   private final IdleRuns idle;
   private final ActiveRuns active;
@@ -76,6 +70,7 @@ public final class Worker {
     this.router = router;
     this.loop = loop;
     this.scheduler = scheduler;
+    this.unparked = new UnparkedRuns(loop, this::park);
     this.idle = new IdleRuns(loop, scheduler.memory(), this::forget);
     this.active = new ActiveRuns(scheduler, this::admit);
     this.caller = new Caller(router, loop, callTransport, scheduler.memory());
@@ -265,15 +260,15 @@ public final class Worker {
 
   void parkLater(Run run) {
     if (active.hasWaiting()) {
-      run.parkNow = true;
-      schedule(run);
+      park(run);
     } else {
-      unparked.add(run.asUnparked, loop.millis());
+      unparked.add(run);
     }
   }
 
-  void appending(Run run) {
-    run.asUnparked.remove();
+  private void park(Run run) {
+    run.parkNow = true;
+    schedule(run);
   }
 
   void markIdle(Run run) {
@@ -292,7 +287,7 @@ public final class Worker {
 
   void forget(Run run) {
     runs.remove(run.id, run);
-    run.asUnparked.remove();
+    unparked.remove(run);
     idle.remove(run);
     active.remove(run);
     run.stop();
@@ -302,19 +297,10 @@ public final class Worker {
     if (active.isSpent()) {
       makeRoom();
     }
-    while (isOlder(unparked, active.isSpent() ? 0 : loop.timings().workflow().parkAfterMillis)) {
-      var run = unparked.first().item;
-      run.asUnparked.remove();
-      run.parkNow = true;
-      schedule(run);
-    }
+    unparked.parkOverdue(active.isSpent());
     if (supervisor.isHeapLow()) {
       idle.toList().stream().filter(run -> run.supervision.isLarge()).forEach(this::forget);
     }
     idle.tick();
-  }
-
-  private boolean isOlder(IntrusiveList<Run> runsSince, long millis) {
-    return runsSince.size() > 0 && runsSince.first().value <= loop.millis() - millis;
   }
 }
