@@ -1660,3 +1660,7 @@ The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try h
 ## Peeks after a new call
 
 `DialogueJudge` excused a step that polls with `peek` for timing out although its reply had come in time, if its script changes with the fare. That was [a wrong answer](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found), and the excuse is gone. The change only deletes it, so the judge is stricter.
+
+## The sample of runs that a worker keeps
+
+`IdleRunsTest` expected that a worker keeps one run in sixteen at a wait that outlasts its cache: 10 of 160. The rule is now [sixteen at a time](hard-purchase.md), so it expects exactly 16, and 36 with another type's 20. Its steps and its other assertions are the same.

@@ -25,9 +25,9 @@ class IdleRunsTest {
     cluster.pass(ofSeconds(70));
 
     var dropped = start("ask", 160);
-    assertThat(cluster.lane().workflowsInMemory()).isEqualTo(10);
+    assertThat(cluster.lane().workflowsInMemory()).isEqualTo(16);
     start("ship", 20);
-    assertThat(cluster.lane().workflowsInMemory()).as("another type").isEqualTo(30);
+    assertThat(cluster.lane().workflowsInMemory()).as("another type").isEqualTo(36);
     cluster.pass(ofSeconds(70));
     assertThat(dropped).allMatch(id -> cluster.status(id).getEnding().getCommitted());
 
@@ -46,9 +46,9 @@ class IdleRunsTest {
     cluster.onProposal(
         it -> appends += it instanceof Command command && command.getHome().hasAppend() ? 1 : 0);
     assertThat(earlyAppendsOf(160, 10)).as("only those that make the calls").isEqualTo(160);
-    assertThat(earlyAppendsOf(160, 10)).as("all park but a sample").isEqualTo(160 + 150);
+    assertThat(earlyAppendsOf(160, 10)).as("all park but a sample").isEqualTo(160 + 144);
 
-    var _ = earlyAppendsOf(480, 1);
+    var _ = earlyAppendsOf(160, 1);
     assertThat(earlyAppendsOf(100, 1)).isEqualTo(100);
   }
 

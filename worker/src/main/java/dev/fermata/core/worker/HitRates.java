@@ -1,5 +1,7 @@
 package dev.fermata.core.worker;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.home.tables.Revisions;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,19 +27,26 @@ final class HitRates {
 
     private static final double WORTH_KEEPING = 0.25;
 
-    /** One in so many stays all the same, to show when the waits have become shorter. */
+    /** So many at a time stay all the same, to show when the waits have become shorter. */
     private static final int SAMPLE = 16;
 
     private double rate = 1;
-    private int passedOver;
+    private int kept;
+
+    /** Returns whether to keep one more run. If so, {@link #release} must follow. */
+    boolean keepsAnother() {
+      boolean keeps = rate >= WORTH_KEEPING || kept < SAMPLE;
+      kept += keeps ? 1 : 0;
+      return keeps;
+    }
 
     void add(boolean wasWoken) {
       rate += ((wasWoken ? 1 : 0) - rate) / MEMORY;
     }
 
-    boolean keepsAnother() {
-      passedOver = (passedOver + 1) % SAMPLE;
-      return rate >= WORTH_KEEPING || passedOver == 0;
+    void release() {
+      invariant(kept > 0, "a run is released twice");
+      kept--;
     }
   }
 

@@ -58,7 +58,10 @@ final class IdleRuns {
 
   void remove(Run run) {
     if (run.asIdle.remove()) {
-      run.idleRate = null;
+      if (run.idleRate != null) {
+        run.idleRate.release();
+        run.idleRate = null;
+      }
       memory.add(-run.memory.idleBytes);
     }
   }

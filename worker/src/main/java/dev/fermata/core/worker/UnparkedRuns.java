@@ -40,10 +40,11 @@ final class UnparkedRuns {
   /** The run has been given an answer. It keeps its place, so its append is not put off anew. */
   void answered(Run run) {
     note(run, true);
+    release(run);
   }
 
   void remove(Run run) {
-    run.unparkedRate = null;
+    release(run);
     run.asUnparked.remove();
   }
 
@@ -65,6 +66,12 @@ final class UnparkedRuns {
   private static void note(Run run, boolean wasAnswered) {
     if (run.unparkedRate != null) {
       run.unparkedRate.add(wasAnswered);
+    }
+  }
+
+  private static void release(Run run) {
+    if (run.unparkedRate != null) {
+      run.unparkedRate.release();
       run.unparkedRate = null;
     }
   }
