@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -63,6 +64,9 @@ final class Database implements Disk.Reader, AutoCloseable {
    * Held during a full compaction, in place of {@link #use}, so that closing can get in and end it.
    */
   private final ReentrantLock compacting = new ReentrantLock();
+
+  /** Guarded by {@link #compacting}. */
+  private final CompactionSettings settings = new CompactionSettings(ThreadLocalRandom.current());
 
   private final CompactRangeOptions compaction;
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -245,9 +249,23 @@ final class Database implements Disk.Reader, AutoCloseable {
           try (var flushing = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(flushing);
             manifestLength.note(db);
+            adjustCompactions();
             return true;
           }
         });
+  }
+
+  /** A full compaction has settings of its own, and restores the usual ones at its end. */
+  private void adjustCompactions() {
+    if (damage.get() == null && compacting.tryLock()) {
+      try {
+        settings.afterFlush(db);
+      } catch (RocksDBException _) {
+        // It could not save its options. Its next write or flush meets that fault too.
+      } finally {
+        compacting.unlock();
+      }
+    }
   }
 
   /**
@@ -261,11 +279,11 @@ final class Database implements Disk.Reader, AutoCloseable {
     }
     try {
       try {
-        rewriteOldestBlobFiles(1);
+        settings.forAFullCompaction(db);
         db.compactRange(null, null, null, compaction);
         return true;
       } finally {
-        rewriteOldestBlobFiles(Tuning.REWRITTEN_BLOB_FILES);
+        settings.forUsualCompactions(db);
       }
     } catch (RocksDBException e) {
       if (DatabaseRecovery.isDamage(e)) {
@@ -293,11 +311,6 @@ final class Database implements Disk.Reader, AutoCloseable {
     } finally {
       use.readLock().unlock();
     }
-  }
-
-  private void rewriteOldestBlobFiles(double share) throws RocksDBException {
-    db.setOptions(
-        MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(share).build());
   }
 
   /** RocksDB keeps a canceled compaction's output for hours, unless it is made to look for it. */

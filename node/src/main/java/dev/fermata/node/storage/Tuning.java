@@ -32,7 +32,10 @@ final class Tuning implements AutoCloseable {
 
   static final int MIN_BLOB_BYTES = 3 << 10;
 
-  /** The share of the blob files, oldest first, whose live values a usual compaction moves. */
+  /**
+   * The share of the blob files, oldest first, whose live values a usual compaction moves, while
+   * those files are small.
+   */
   static final double REWRITTEN_BLOB_FILES = 0.25;
 
   /** A compaction is due once a database has this many sorted runs. */
