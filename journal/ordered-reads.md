@@ -83,9 +83,31 @@ A snapshot's rows had no dates, so each tuple that a peek found after a mail wou
 `EveryKeyTest` has the rules. In the simulation, `rankAll` must be right at its position, and `glance` at some position before its commit.
 Its first name, `survey`, was that of another load's workflow, and took that type over in 3 of 200 seeds.
 
+## An inbox whose page costs what it holds
+
+The first design read the whole list for each page. A home's leader now keeps each sorted or counted list in memory while somebody uses it (`SortedLists`). It gathers the list 250 workflows for each request, and then follows the writes to `StartIndex`.
+
+| Design | Verdict |
+| --- | --- |
+| A stored index for each pair of a workflow's labels | Not built. Every labelled workflow would pay, for each direction, and a count would still scan. |
+| A stored index that is built on demand | Not built. It would outlast a failover, but needs a command, a sliced build, stored counts and a rule for dropping it. |
+| **A list in the leader's memory** | Built. It changes nothing that is stored, and a split or a restore needs no rule, since each begins a new term. |
+
+The heap's ledger had no percent left. So the lists are charged to the share of watches, and give way once half of that is spent.
+
+[inbox.py](experiments/space/inbox.py), with one node of 8 shards and the client on two cores of a busy shared machine. The builds ran alternately, three times each. The times are in ms, over 40 pages after the first.
+
+| Inbox | Before, median | After, median | Before, longest | After, longest |
+| --- | --- | --- | --- | --- |
+| 100 | 7, 8, 7 | 12, 17, 11 | 25, 33, 34 | 32, 33, 35 |
+| 1,000 | 19, 25, 24 | 10, 9, 8 | 91, 85, 44 | 26, 25, 32 |
+| 10,000 | 168, 182, 188 | 9, 10, 17 | 624, 714, 653 | 13, 41, 33 |
+
+The smallest inbox became slower. It is measured first, so the new code may not have been compiled yet, but that was not shown. `SortedInboxTest` counts the work: a page of 10 from 1,201 reads fewer than 100 keys.
+
 ## Still open
 
 - No commit can depend on the absence of a tuple across keys.
 - An index that nobody uses stays until its place is wanted, and one across keys costs each put a write until then.
 - An order has one field. A range on another field is only a filter.
-- An inbox's page costs what the inbox holds.
+- An inbox's first page still reads the whole list, and so does the first after a failover or ten idle minutes.
