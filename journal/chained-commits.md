@@ -65,3 +65,26 @@ The next team could begin as soon as the last one's decisions are logged, or sha
 
 `ChainedCommitsTest` runs a crowd under cancels, loss and a kill, beside readers. Each number names its writer, so a value that never committed cannot pass for another.
 The simulation counts `CHAINED_HOLD`, about twice in a seed. With a crowd of twelve increments added to its load, 70 seeds had 6,500 such holds, 9 backups, 13 promotions and 17 reshardings, and no failure. 90 more found the livelock above. The stories `chain*.txt` and `turns-of-a-team.txt` have each rule.
+
+## It is the compiler
+
+We ran [three crowds in a row](experiments/crowds/counter-rounds.patch) on one cluster, each of 5,000 and on a counter of its own. Three nodes had 12 cores of a machine whose other cores were busy. Each row is one run, and every result was checked.
+
+| Seconds; CPU-seconds | The first crowd | The second | The third |
+| --- | --- | --- | --- |
+| As it is | 4.6; 46 | 2.4; 15 | **1.6**; 8.5 |
+| With no doomed first attempt | 7.2; 56 | 2.5; 13 | 1.5; 7.2 |
+
+**So the design meets the 2 s once its code is compiled, and misses them on nodes that have never met a conflict.** Four fifths of the first crowd's CPU time are the compiler and the code that waits for it.
+One node with one lane, on two cores that it shared with the driver, took 10.5, 5.6, 3.0, 2.9, 2.7, 2.5 and 2.4 s for seven crowds. In the first crowd of such a run, the compiler had 47% of the samples.
+
+### Skipping the doomed attempt, again
+
+[The patch](experiments/crowds/no-doomed-attempt.patch) has a worker remember the tuples that a shard has lately said were gone from a busy counter. A first attempt that claims one is not made, and its workflow joins the line at once.
+That saves an append, a prepare and a decision. The earlier try had failed since the review began before the last answer was in the log. Here the home holds back the review's load until it is.
+
+It passed `ChainedCommitsTest` and 200 seeds. It saves about 15% of a warm crowd's CPU and none of its time, and its one cold run was slower, though within the 4.5 to 13 s that cold runs have taken. We left it out.
+
+**Wrong guess: that the doomed attempts are half of the work.** They are half of the time only since they come first, and run while their code is interpreted.
+
+To reach 2 s cold, a node's warm-up would have to run about 10,000 such workflows, which costs some 20 CPU-seconds at every start. [Three crowds of 300](path-to-the-ack.md#the-hot-counter) gained a fifth.

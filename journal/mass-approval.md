@@ -76,3 +76,50 @@ With perfect backpressure and order, 8,192 in flight would wait 1.1 s each. One 
 
 On three nodes, about 2 s pass between the two, whatever bounds the queue of resumes. We have not measured where. The suspect is the queue of prepares at the popular items' shards:
 a home's lane that waits for those is on time, so its limit grows, and its permits lapse after 250 ms. The next thing to try is to let slow resumes keep the limit from growing, as slow reads do.
+
+## The third attempt: a queue at the sender
+
+**Problem.** Over 1,000 connections of HTTP/1.1 the million answers took 39 to 47 s and 400 to 480 CPU-seconds, against a target of 25 s. The others had a p99 of 760 to 1,100 ms, against 250.
+
+A profile at half the size showed two causes.
+
+1. **Nothing gathered.** A lane gathered only while its oldest answer had waited 50 ms. A sender with a bounded pool keeps the queue to itself, so that seldom happened, and each purchase was loaded, replayed and appended for every wave.
+2. **The lanes were idle for 40% of the time.** The sleepers' answers had room for 32 on a lane, and a receipt took 23 ms at the median.
+
+An [earlier try](first-seconds.md#a-crowds-answers) at the first cause had gained nothing. The likely reason is its line, which woke 160 gatherers a second on each of eight homes. The quotes of about 1,400 purchases came in a second, so nearly all were woken anyway.
+
+| Change | Where |
+| --- | --- |
+| A lane also knows a crowd by how many of the sleepers' answers are under way: over half its least limit, within the last 250 ms | `LaneScheduler.hasACrowdOfAnswers` |
+| Sleepers gather in one of 16 lines, by their type and number of calls. Each line wakes ten a second for the first 30 s of a rush, and 160 after that | `Gathering` |
+| The sleepers' answers may fill twice the limit, while none of their resumes waits | `Tenant.sharesOfSleepers` |
+
+The three were measured only together. Each row is one run of `bench mass-approval --variant over-http1 --rate 500 --loops 3`, with the nodes on 12 cores and the driver on 4, of a machine whose other cores and disk were busy. Every result was checked, and no purchase was refused or aborted needlessly.
+
+| | All, s | The approvals, s | CPU, s | The slowest ack, s | The others' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before, at **half** the size and half the connections, under a profiler | 32.5 | 4.5 | 284 | 0.8 | 251 |
+| **With the changes**, at full size, under a profiler | 29.3 | 10.8 | 278 | 1.9 | 349 |
+| The same, and [the crowd's resumes have half the limit](experiments/crowds/fewer-resumes.patch); a profiler for 8 s | 30.8 | 11.4 | 292 | 1.8 | 327 |
+| With the changes, and [no back-pressure on the approvals](experiments/crowds/receipts-at-once.patch) | 27.7 | 9.5 | 259 | 3.3 | 416 |
+| **As it landed**, with the round's other changes up to then, such as a lower target for a lane's lag | 32.6 | 10.7 | 322 | 1.9 | 454 |
+
+Only the second row's code stayed. **Both targets are still missed.** The old code did not run at full size beside these, so the 39 to 47 s are from other machines. The variants `by-service` and `by-supplier` were not run again.
+
+### Wrong guesses
+
+- **That more room for answers is free.** With room for 128, they used all of their tenant's part, and its resumes starved. `MassAnswersTest` caught that. The room now falls back as soon as one resume waits.
+- **That the others wait in the sender's pool, behind approvals that we hold back.** Without back-pressure the approvals' receipts took as long as before, 123 ms at the median, and the others waited longer.
+- **That they wait behind the crowd's resumes in progress.** Halving those changed nothing that one run can show.
+
+### What stands in the way
+
+The floor is about 44 core-seconds, or 4 s. The run takes 280, of which the other buyers' 15,000 purchases are about 50.
+
+- **The 950,000 quotes and credit checks take 18 s**, at 9.3 of the nodes' 12 cores and 2.5 to 3 of the driver's 4. So the driver is close to its limit too. An answer costs about 150 µs, spread over HTTP, the hop to its home, the check, the log and the receipt.
+  The largest single item is the one `send` of each receipt, at 5% of the whole run. A service that posts many answers in one request pays for few of these.
+- **The 50,000 approvals take 10 s**, at 10.5 cores, or about 2 ms each. The replay is 13% of that, applying entries 13%, and loading the workflow 3%. A third is outside the lanes: the collector 8%, RocksDB 9%, the compiler 7%, the log 5% and huge pages 3%.
+- **The others miss their target only during the approvals.** A second's p99 is 40 to 200 ms while the quotes come, and 250 to 550 then. Their own receipts have a p99 of 190 to 230 ms, and every core is busy.
+- In the half-sized run, 14% of the CPU went to the first touch of memory, as the heaps grew after the restart.
+
+**What it costs.** A workflow that began over 5 s ago, has the shape of a crowd's, and needs only some of its answers, can now sleep until the rush is over, or for 30 s and then its place in line. Before, its line moved at 160 a second from the start. Its answers are recorded on time and in order, so its result is the same.

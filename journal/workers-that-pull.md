@@ -84,6 +84,28 @@ One run each on 188623ab4, with three nodes on 12 cores, nine shards, and 7 s at
 **The aim of 80% is missed.** Within a p99 of 50 ms, about 3,100 stand against about 4,300, which is 72%. At saturation it is about 63% or less, as allocation had suggested. At 20 a second an idle worker had its call
 5.4 ms after the submission, at the median, which meets that aim.
 
+### A million waiting calls
+
+`./fermata bench pulled-backlog --rate 100 --warm-up 10` ran once at full size, with three nodes and the driver on two cores. While a million calls waited, the nodes' live heaps together had grown by 24 MiB, or 25 bytes a call, and their disks by 648 bytes a call.
+All 50,000 purchases then committed, and no call came twice.
+
+### The stubs' window was a limit
+
+The stubs keep three claims of 250 calls open for each service. A claim takes two replicated writes in a row, which we estimate at 25 ms under load. That allows 30,000 quotes a second, or 3,000 purchases, which is about where the pulled rate had stopped. Pushed calls have no such window.
+
+Each column is one run, with three nodes on 12 cores of a machine whose other cores were busy, nine shards, and 7 s at each rate. Both have new calls offered from memory. They differ in other commits too, and the first had less warm-up at a higher rate.
+
+| Offered a second | Three claims: committed, p99 in ms | [Twelve claims](experiments/crowds/more-claims.patch): committed, p99 in ms, CPU in ms |
+| --- | --- | --- |
+| 2,600 | | 2,613, 149, 3.58 |
+| 3,200 | 2,148, 3,017 | 3,222, 95, 2.90 |
+| 3,600 | 3,117, 1,473 | 3,585, 155, 2.94 |
+
+In a profile of the first run the lanes were idle for 45% of the time. So a part of the gap is the benchmark's, and a busy service needs more claims open, or larger ones. The stubs stay as they are, since the fault tests use them too.
+**The aim of 80% within a p99 of 50 ms is still not shown.** Neither run met that p99 above 1,500 a second, and no pushed run stands beside them.
+
+**New calls are now offered from memory** (`UnofferedCalls`), while a home has at most 1,024 that wait. Dispatching was 5.2% of a profile before, on one lane at 300 a second, and 1.7% after, on three nodes under overload. Those two do not compare well, and the change's own gain in rate was not measured.
+
 ## Admission
 
 | Where a claim could wait | Verdict |
@@ -100,7 +122,7 @@ With the poll in that very flow, the same command repeated none of 105,304 calls
 
 ## What stands in the way
 
-- Each pulled call is put into the queue's index and deleted again, and the dispatcher scans the store for it, even if a poll is waiting. Offering a new call from memory would save the scan.
+- Each pulled call is put into the queue's index and deleted again.
 - There is one reclaim for each workflow and claim. One command for all of a claim's workflows at one home would save about three of the six further commands.
 - One lane chooses all calls of a service, and a service's claims wait while that shard has no leader. A fixed number of brokers for each service would need homes that keep several polls.
 - A claim whose only calls are at a home without a majority gets 503 until that home is back, and a worker that repeats it does nothing else meanwhile.
