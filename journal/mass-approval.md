@@ -103,6 +103,7 @@ The three were measured only together. Each row is one run of `bench mass-approv
 | The same, and [the crowd's resumes have half the limit](experiments/crowds/fewer-resumes.patch); a profiler for 8 s | 30.8 | 11.4 | 292 | 1.8 | 327 |
 | With the changes, and [no back-pressure on the approvals](experiments/crowds/receipts-at-once.patch) | 27.7 | 9.5 | 259 | 3.3 | 416 |
 | **As it landed**, with the round's other changes up to then, such as a lower target for a lane's lag | 32.6 | 10.7 | 322 | 1.9 | 454 |
+| The same, and the crowd's resumes have a quarter of the limit | 29.3 | 12.2 | 284 | 2.4 | 274 |
 
 Only the second row's code stayed. **Both targets are still missed.** The old code did not run at full size beside these, so the 39 to 47 s are from other machines. The variants `by-service` and `by-supplier` were not run again.
 
@@ -110,7 +111,8 @@ Only the second row's code stayed. **Both targets are still missed.** The old co
 
 - **That more room for answers is free.** With room for 128, they used all of their tenant's part, and its resumes starved. `MassAnswersTest` caught that. The room now falls back as soon as one resume waits.
 - **That the others wait in the sender's pool, behind approvals that we hold back.** Without back-pressure the approvals' receipts took as long as before, 123 ms at the median, and the others waited longer.
-- **That they wait behind the crowd's resumes in progress.** Halving those changed nothing that one run can show.
+- **That they wait behind the crowd's resumes in progress.** Halving those changed nothing that one run can show. But a quarter gave the best p99 of all, for approvals that took 1.5 s longer.
+  That run came too late to be repeated or simulated, and its quotes were 5 s faster, which the change cannot explain. **It is the next thing to try.**
 
 ### What stands in the way
 

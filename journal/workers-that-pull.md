@@ -102,7 +102,8 @@ Each column is one run, with three nodes on 12 cores of a machine whose other co
 | 3,600 | 3,117, 1,473 | 3,585, 155, 2.94 |
 
 In a profile of the first run the lanes were idle for 45% of the time. So a part of the gap is the benchmark's, and a busy service needs more claims open, or larger ones. The stubs stay as they are, since the fault tests use them too.
-**The aim of 80% within a p99 of 50 ms is still not shown.** Neither run met that p99 above 1,500 a second, and no pushed run stands beside them.
+**The aim of 80% within a p99 of 50 ms is still not shown.** Neither run met that p99 above 1,500 a second.
+A pushed run of the second one's build, a quarter of an hour later, had p99s of 56, 47, 67 and 53 ms at 2,600, 3,200, 4,000 and 4,600. At 2,600 and 3,200 it took 3.36 and 2.74 ms of CPU, so pulling cost 6% more, and doubled the p99 or worse.
 
 **New calls are now offered from memory** (`UnofferedCalls`), while a home has at most 1,024 that wait. Dispatching was 5.2% of a profile before, on one lane at 300 a second, and 1.7% after, on three nodes under overload. Those two do not compare well, and the change's own gain in rate was not measured.
 
