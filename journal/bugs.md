@@ -284,14 +284,14 @@ The oldest contender left the line to rewind, which never ended where a home had
 
 Later loads have given most of these seeds other courses.
 
-## Open seeds
+## Seeds that had stayed open
 
-Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was false for a workflow whose old program already had the patch, which is fixed (`PatchesInASliceTest`). Of 260 more with many dialogues, one failed. These two are open.
+Of 3,100 new seeds on 3a9913dc, three failed. Two showed that `flow.patched` was false for a workflow whose old program already had the patch, which is fixed (`PatchesInASliceTest`). Of 260 more with many dialogues, one failed. Both of these are now fixed.
 
 | Seed | What its trace shows |
 | --- | --- |
 | 500000020180 | **A false time.** A dialogue that counts had a lost seat swapped, read the clock after its yes, and was then migrated, which cut its journal at its first count. The new run read the same and got the same yes, but ran a sleep again, and so read the clock anew. A retry had restarted that timer, and the swap then changed the branch's past, so the cut no longer found it. **It is fixed,** with a test in `SwappedPastsTest`. |
-| 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. The cure is a limit in the `Purge` command, with a check that purging still keeps up. |
+| 810001449 | `BOUNDS`, and no wrong answer. After outages many outcomes are due at once. One purge takes up to 32 batches of 64 workflows, and looks up a pin for each, which is far above the simulation's 380 reads. **It is fixed:** see [below](#seed-810001449-the-size-of-a-purge). |
 
 ### Seeds 1706 and 1926: a copy that began again and again
 
@@ -304,3 +304,67 @@ A real cluster does the same whenever a shard's log grows by 2 GB, and by more t
 **The fix:** the leader keeps such a log for a follower that answers and is copying, or is still working through the log that follows its copy. Only a full disk overrules that. A follower that is silent, or merely slow, loses the log as before.
 With the same seeds, no copy from a lasting leader is abandoned, and the drains end after 154 and 65 s of virtual time, where they had not by 189 and 191. `SoundMajorityTest` has both cases.
 The leader cannot see a copy's progress. So a follower that answers, but whose copy never ends, keeps the log until it takes half of the disk's free space.
+
+### Seed 810001449: the size of a purge
+
+A leader has one purge in its log at a time, so a purge's size and the log's round trip together bound how fast it can purge.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed limit of one batch | At a round trip of 20 ms that is 3,200 workflows a second at most, which a busy shard exceeds. |
+| Many small purges in flight | They would be applied in the same turn, so only the simulation's count would gain. |
+| Scan the pins, and do not look each up | It leaves the 2,048 deletions in that turn. |
+| **One batch more than was filled while the previous purge was in the log** | Built, as `Purger` and `Purge.max_batches`. It outruns any rate up to the old ceiling of 32 batches in a round trip. |
+
+`PurgerTest` checks the small steps, that purging keeps up with eight batches in each round trip, and that a purge without the field still takes 32. The effect on latency was not measured on real nodes.
+
+## The check before the release
+
+Reading and a new random test found [two false timeouts](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found), which are fixed. No seed had shown the first, and the judge had excused the second.
+
+### New seeds
+
+Four cores, which builds and the reproductions shared, allowed 1,180 new seeds where 5,000 were wanted. One failed.
+
+| Build | First seed | Seeds | Kind | Failed |
+| --- | --- | --- | --- | --- |
+| a3a5c52e2 | 500000030000 | 200 | Dialogues | 0 |
+| With both fixes, just before 15d564bba | 500000040000 and 500000041000 | 200 and 100 | Dialogues | 0 |
+| 8df2fa6fb | -500000050200 | 150 | Dialogues, with an archive | 0 |
+| e8dab002c | 830000000 | 150 | Plain | 0 |
+| e8dab002c | -830000200 | 150 | With an archive | 0 |
+| e8dab002c | 500000052000 | 80 | Dialogues | 0 |
+| e8dab002c | 3000000002000 | 20 | Posted flood | **1** |
+| 2d18982dd | 832000000 | 130 | Plain | 0 |
+
+Runs from 820000000 and 831000000 were stopped with no failure so far, and are not counted.
+
+**Seed 3000000002013 is open.** It fails with `ACCEPTED_WORK`: an accepted purchase aborts, since its calls time out after 4 s while 391 answers wait for one of the service's connections. No data is lost, and the abort is reported truly. It fails at the same moment on a3a5c52e2, so it is older than the last changes to admission.
+The trace shows that the homes let starts in at about eight times their later pace for the flood's first 1.5 s. The purchase was accepted 1.2 s into the flood. So the likely cause is that the [pace](owed-answers.md#in-the-simulation) begins only once late answers show the queue, and this pool is so slow that the queue is longer than the timeout by then. We did not confirm that, and found the seed too late to change any timing.
+The story's first 62 seeds pass on 2d18982dd.
+
+### The reproductions
+
+These ran on a3a5c52e2, two at a time on four busy cores. Of 87 cases, 74 pass as they are written: both of BA, all 5 of BB, all 3 of O, 15 of 17 in AA, 8 of 18 in AC, all 10 of AD, all 17 of AE, and 14 of 15 in AF.
+The scripts of 854 and 855 are among them, but on a backup they pass only because its promotion is refused. Both also pass with `--standby`.
+
+| Case | As it is written | Why | With a copy that follows the change | In the project |
+| --- | --- | --- | --- | --- |
+| 801 | No verdict | It pauses before its question, as at 804cb734. | | `RepliesTest.aWaitThatOneRunHasLeftOutTimesOutAgain` |
+| 817 | Fails | It commits a changed price after a reply, so the rule now pauses it. | | `RandomConversationsTest` |
+| 897 | Fails | Without a token store the group now waits for an operator. | Passes with `--token-store` | `SoundMajorityTest` |
+| 853 | Fails | It promotes a backup. | Passes with `--standby` | `CutChainTest` |
+| 851 | Fails | The same, through a second address. | Passes with `--standby` and `--original` | `CutChainTest` |
+| 844, 846, 849 | No verdict | They promote a backup. | Pass with `--standby` | `ArchiveRestoreTest`, `LogTailTest` |
+| 848 | No verdict | It promotes a backup. | No verdict: a cluster that cannot reach its standby's store accepts no start. | `FenceTest.noCommandLiftsAFence` |
+| 841, without `--backup` | No verdict | `--waive` is gone. | | `RestoredDeedsTest` |
+| 850 | No verdict | It founds three nodes with one replica. | | `LateShardTest` |
+| 843 | No verdict | libfaketime was missing. | Passes unchanged once that is installed | `RestoredDeedsTest` |
+| 845 | Did not run | It needs a build of c80dc072. | | `OldFailuresTest` |
+
+### Which known issues are wrong answers
+
+Of the entries without a test, only the old peeks were one. The others halt, pause, wait or leak an id.
+A client that stores `"7"` where a program asks for `7` comes closest, since the workflow finds no match. But that is a true answer about what was stored.
+
+A search for methods and fields of the interpreter and the worker that nothing uses found one method, of six lines. So the rewinds still have more code than at 804cb734, and the two fixes added about 100 lines.

@@ -1635,7 +1635,7 @@ These are the changes since c600da7c. Each area lists its own changes. The secon
 
 ## A log that is kept for a copy
 
-`SoundMajorityTest.aCopyThatTheLogNoLongerContinuesIsNotFinished` had the log trimmed under a copy by letting it outgrow the state. That trimming [was the bug of seeds 1706 and 1926](bugs.md#open-seeds). The test now also cuts the receiver off meanwhile, which still loses it the log, and asserts the same.
+`SoundMajorityTest.aCopyThatTheLogNoLongerContinuesIsNotFinished` had the log trimmed under a copy by letting it outgrow the state. That trimming [was the bug of seeds 1706 and 1926](bugs.md#seeds-that-had-stayed-open). The test now also cuts the receiver off meanwhile, which still loses it the log, and asserts the same.
 Its old steps are the new test `aCopyThatMakesProgressKeepsALogThatOutgrowsTheState`, which allows no abandoned copy.
 
 ## Plain words in messages

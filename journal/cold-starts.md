@@ -101,7 +101,7 @@ That commit also had two new rules of admission, which refused starts on real ma
 The final code, 8b6dfc3db, then ran twice beside a copy without the practice and the late profiles. The cores waited 1,032 and 753 s for their host, and all four restarts outlasted their time limit, so **there is no figure for the final code.**
 That comparison is the next thing to run. If the practice is the cause, start it only once a current view shows cold peers, since the patch still practises until the view is current.
 
-The changes to admission that this page mentions were taken back for a while, and [are restored](bugs.md#open-seeds).
+The changes to admission that this page mentions were taken back for a while, and [are restored](bugs.md#seeds-that-had-stayed-open).
 
 ## Three more runs
 
