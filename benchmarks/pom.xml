@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.fermata</groupId>
     <artifactId>fermata</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>fermata-benchmarks</artifactId>

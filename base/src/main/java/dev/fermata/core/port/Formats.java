@@ -28,7 +28,7 @@ import java.util.Optional;
  */
 public final class Formats {
   /** The name of this build, as nodes report it. */
-  public static final String VERSION = "0.1.0";
+  public static final String VERSION = "0.6.0";
 
   /** The format that this build writes. */
   public static final int NEWEST = 11;
