@@ -50,6 +50,20 @@ No compaction fell into that window. So shards cost this purchase far less than 
 | 3. The sample of runs that are kept against the odds is sixteen at a time, for one in sixteen (`HitRates`) | By counting: 48 runs on a node for 875, of about 50 KB each. Not timed by itself |
 | 4. Large blob files are left alone, and compactions are spread out (`CompactionSettings`) | Moving blobs had been 66 of a compaction's 106 µs on one node. Not timed by itself |
 
+**Together they save 14.5% ±2.7 of the CPU**, in one run of [the yardstick](yardstick.md) against `a3a5c52e2`. The lanes took 6.0% ±0.9 less, and the rate rose by 14% ±2. Every purchase that ended committed.
+The yardstick has no TLS, calls over HTTP/2, and saturated clusters. The new side also had that hour's changes to back-pressure. Steps 2 and 3 act on the collector's column, and step 4 on RocksDB's.
+
+```sh
+./fermata yardstick ../before --warm-up 100 --windows 16 --approval-ms 35000 --suppliers 3-18 --lines 3 --terms-bytes 2048
+```
+
+| µs a purchase | All | Lanes | The log | RocksDB | The collector | Purchases a second | Mean wait for the ack, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 3,521 | 2,006 | 276 | 745 | 398 | 744 | 123 |
+| After | 3,017 | 1,887 | 269 | 546 | 231 | 848 | 115 |
+
+The states were under three minutes old. An older one has fewer full merges, so step 4 probably gains less there.
+
 **Parking.** A wait is told from another by its type, its number of appends, and how many answers it awaits. So a purchase still puts off its append while quotes are out, and makes it once only the approver is left.
 
 **Blobs.** A usual compaction moved the live values of the oldest quarter of the blob files. Journals are kept for a day, so nearly all were alive. And it did not bound the number of files in a large state, whose full merges come ever more seldom.
