@@ -23,6 +23,7 @@ public class Width {
   static final int[] BY_MONTH = new int[12];
 
   public static void main(String[] args) throws Exception {
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> { failure.printStackTrace(); System.exit(1); });
     url = args[0];
     pid = args[1];
     only = args[2];
