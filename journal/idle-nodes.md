@@ -3,7 +3,7 @@
 **Problem.** At one purchase a second, a cluster had used 0.39 cores where `804cb734` used 0.26 ([the runs](machine-code.md#against-the-last-release)). The targets were half of that release's CPU when idle and at 25 a second,
 and twice its rate within a p99 of 50 ms.
 
-**All three targets are missed.** Idle lanes use about a tenth less, and nothing was gained under load. The figures are from AMD EPYC virtual machines. [threads.py](experiments/light-load/threads.py) prints the CPU of each kind of thread.
+**All three targets are missed.** Against that release, idle lanes with 64 shards use up to a fifth less, those with nine the same, and this page's steps gain nothing under load. The figures are from AMD EPYC virtual machines. [threads.py](experiments/light-load/threads.py) prints the CPU of each kind of thread.
 
 ## The 0.39 cores
 
@@ -44,6 +44,28 @@ Two idle clusters without probes ran side by side on two cores, one with `a3a5c5
 | 64 | 214, 219, 209 | 202, 219, 188 | 1,244 to 1,254 | 961 to 1,005 |
 
 So one more idle shard costs about a thousandth of a core, for its three replicas together. The cost of an idle cluster is its lanes, and hardly its shards.
+
+## Against the last release
+
+`804cb734` and `2dac9c4bf` took turns on a machine of 32 virtual cores, three times each, with [side-by-side](experiments/light-load/side-by-side). The new build has the whole round's work until then.
+Everything below, and [the interfaces](width.md#against-804cb734), ran at the same time on cores of its own, and so shared the disk. The warm-up was 25 s, and the driver had four cores, so **these are not the standard run's figures.**
+The CPUs waited 1.5, 5.7 and 5.0 s for their host in the old build's runs, and 3.2, 13.4 and 2.3 s in the new one's. Every promise held.
+
+| | Old | New |
+| --- | --- | --- |
+| Idle, nine shards: lanes, ms a second | 166; 135; 131 | 133; 140; 140 |
+| All threads, of which the compilers have about 50 | 240; 210; 200 | 202; 210; 211 |
+| Idle, 64 shards: lanes | 230; 215; 173 | 180; 177; 168 |
+| All threads | 294; 279; 230 | 242; 244; 236 |
+| One purchase a second: cores | 0.29; 0.27; 0.22 | 0.22; 0.31; 0.22 |
+| 25 a second: CPU ms a purchase | 16.4; 18.5; 16.2 | 15.1; 18.6; 17.6 |
+| 4,000: CPU ms | 2.57; 2.55; 2.54 | 2.45; 2.34; 2.39 |
+| Ack p50 / p99 ms | 27 / 163; 27 / 70; 23 / 68 | 34 / 522, **with 1,289 refused**; 17 / 42; 16 / 50.2 |
+| 5,000: CPU ms | 2.15; 2.13; 2.10 | 2.14; 2.01; 1.98 |
+| Ack p50 / p99 ms | 52 / 314; 48 / 100; 40 / 90 | 60 / 1,645; 31 / 114; 26 / 105 |
+
+So at one purchase a second the builds are now alike. Each build's first run was its worst, and we do not know why the new one's was so much worse.
+The estimate of garbage still shows at that rate, with 0.12 to 0.2 s in a window, since those states do change.
 
 ## Weighed and not built
 

@@ -128,3 +128,41 @@ The answer to a start or a cancel cannot be refused, and so [becomes a 503](bugs
 - The feed reads each change about twice, since each shard is asked for twice its share.
 - A put costs 18 µs of CPU, mostly in the store.
 - A join in a sandbox, or in a retrial at one position, still fetches a page at a time.
+
+## Against 804cb734
+
+**The demand that none is slower is not met, or not shown.** [Three runs each](idle-nodes.md#against-the-last-release), in turns, of one node on four cores. A case had 3 s of warm-up and 2 s of measuring, so the JIT was still at work.
+Both builds ran the old release's programs. The Python and TypeScript clients were not timed.
+
+| ms | `804cb734` | `2dac9c4bf` |
+| --- | --- | --- |
+| Read one key | 0.34, 0.30, 0.43 | 0.30, 0.28, 0.29 |
+| Read 100 keys | 4.4, 0.87, 1.4 | 4.1, 1.5, 1.8 |
+| **Read 5,000 rows** | 71, 14, 14 | 50, 28, 22 |
+| One put | 4.2, 3.7, 3.3 | 3.2, 2.8, 3.1 |
+| 2,000 puts | 26, 28, 23 | 27, 26, 24 |
+| One take | 4.0, 3.1, 3.0 | 3.9, 4.0, 3.9 |
+| 1,000 takes | 32, 36, 34 | 75, 34, 33 |
+| List 10 workflows by a label | 0.9, 1.0, 0.9 | 1.4, 1.2, 1.1 |
+| **List 1,000 by a prefix** | 114, 23, 25 | 40, 55, 50 |
+| **List 1,000 by their state** | 27, 29, 28 | 126, 43, 35 |
+| A start and one message | 7.9, 6.6, 6.6 | 8.3, 6.5, 7.3 |
+| A start and 50 messages | 79, 79, 77 | 91, 74, 88 |
+| Purchase of one line | 6.8, 6.4, 6.1 | 8.3, 6.8, 8.1 |
+| Purchase of 200 lines | 16, 17, 14 | 25, 18, 18 |
+| Java client: read one row | 0.82, 0.74, 0.73 | 0.74, 0.77, 0.79 |
+| 5,000 rows | 32, 26, 23 | 29, 31, 34 |
+| 2,000 puts | 32, 29, 29 | 27, 29, 27 |
+
+| A million orders, seconds | `804cb734` | `2dac9c4bf` |
+| --- | --- | --- |
+| Put | 25, 20, 20 | 28, 23, 24 |
+| **Report on a month, the first time** | 2.1, 2.3, 2.2 | 3.4, 3.8, 5.4 |
+| The second time | 1.8, 1.3, 1.3 | 1.3, 1.3, 1.0 |
+| Read all, the second time | 4.4, 4.1, 3.5 | 3.9, 4.3, 4.2 |
+| Feed, pages of 10,000, the second time | 4.1, 4.1, 3.7 | 3.7, 3.9, 3.3 |
+
+The bold rows are 1.3 to 2.4 times as slow in most runs. **Nothing was fixed, and the cause is not known.** It may be a slower warm-up of the JIT, and not slower code. With 8 s of warm-up, and both builds at once on two cores,
+5,000 rows took 7.9 ms for the old 9.7, and the list by a prefix 55 ms of CPU for 72, in one run each. In a profile of that list, 30% is the lookup of each row's entry in the index, only to learn its program.
+
+**Wrong guess: that messages had become four times as slow.** The first comparison gave each build its own requisition, and the new one resizes a reservation for each message.
