@@ -111,6 +111,7 @@ that was busy with other work; the pages say which.
 | [The cost of a call](cost-of-a-call.md) | Less garbage, the floor that Netty sets, and a handshake that all calls waited for |
 | [Calls in a company's network](calls-in-a-company.md) | A rate for the whole cluster, signatures, proxies, DNS, and loading a file twice |
 | [The light load](light-load.md) | Where 29 ms a purchase go at 25 a second, six small steps, and a target that was missed |
+| [Idle nodes](idle-nodes.md) | What an idle cluster spends, and one more look at the loaded lanes |
 | [Waking less](waking-less.md) | Resting under load, and what held up the syncs |
 | [Shorter tails](shorter-tails.md) | What the slowest purchases wait for: a core, the end of a turn, a save, the collector |
 | [The JVM](jvm.md) | Collectors and huge pages, which gained nothing; cold starts, compiler threads, the AOT cache, and the prelude |
@@ -130,6 +131,7 @@ that was busy with other work; the pages say which.
 | [Pinned lanes](pinned-lanes.md) | The tail was lanes that waited for a core; when it is safe to pin them |
 | [Fuller turns](fuller-turns.md) | Lanes with roles, direct links, many shards, fewer lanes, and what still separates a purchase from the skeleton |
 | [The data path of a workflow](data-path.md) | Where the interpreter's, the calls' and the home's time goes; packs of answers; which waits are cached; why a flat record for a step lost |
+| [The hard purchase](hard-purchase.md) | What large quotes and a late approval cost, four steps, and the comparison with the last release |
 | [Chained commits](chained-commits.md) | A hot counter commits in chains: each step's time, and what stands in the way of 2 s |
 | [One write](one-write.md) | The phases from the last answer to the ack, and the trial and model of a commit in one write |
 | [Cheaper commits](cheaper-commits.md) | What routing, the gateway and the commit cost, and the cuts that did not pay |
@@ -145,6 +147,7 @@ that was busy with other work; the pages say which.
 | [The path to the ack](path-to-the-ack.md) | Its sixteen hops, shorter positions, and the cuts that lost |
 | [The machine code](machine-code.md) | No flag of the JVM wins; a log index without objects |
 | [Back-pressure](back-pressure.md) | A busy shard slows the homes that feed it; trying a start's first step |
+| [The lane's limit](the-lanes-limit.md) | The limit follows the lane's own lag; repeats of accepted starts in a flood |
 | [The first seconds](first-seconds.md) | A flood's onset and a crowd's answers, second by second |
 | [Cold starts](cold-starts.md) | What the compilers do after a start, and why the warm-up uses real sockets |
 
@@ -166,6 +169,7 @@ that was busy with other work; the pages say which.
 | [The promises](promises.md) and [their checks](checks/) | The list that was frozen at `ed741bd2`, and the verdicts on it |
 | [A fresh reading](fresh-reading.md) | What someone new to the code found in it, and what was left alone |
 | [Splitting `core`](splitting-core.md) | A script that makes nine modules of one |
+| [The manual's words](plain-manual.md) | Why the manual was rewritten, which word replaced which, and a new reader's test |
 | [Stored names](stored-names.md) | How the classes that checkpoints name can move |
 | [Changed tests](changed-tests.md) | A second opinion on each test that was changed after it failed |
 
