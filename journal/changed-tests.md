@@ -1664,3 +1664,18 @@ The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try h
 ## The sample of runs that a worker keeps
 
 `IdleRunsTest` expected that a worker keeps one run in sixteen at a wait that outlasts its cache: 10 of 160. The rule is now [sixteen at a time](hard-purchase.md), so it expects exactly 16, and 36 with another type's 20. Its steps and its other assertions are the same.
+
+## A second reading of the changes since a3a5c52e2
+
+A model that wrote none of these changes read their diffs, and ran nothing. It did not read the benchmarks' driver or `LimitsPage`.
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| `BusyShardTest.aRushOfBuyersWhoseShardOnlyTheLastStepShows…` | **Deleted, so looser.** | It passed at a3a5c52e2. Restoring the gentler back-pressure removed the pace that it tested. That rush is a known issue, and has no test that is expected to fail. |
+| `SoundMajorityTest` | As strict | The changed case keeps its three assertions, and its old steps are a new case. The leader tests that a follower answers, and not that its copy advances. So a copy that is stuck keeps the log until the disk is nearly full, which no test covers. |
+| `IdleRunsTest` | As strict | The counts are still exact, and follow the new rule. |
+| `PatchLoad` | Stricter | A restored workflow must commit all that it has sent since. Any definite refusal of its status is taken for a start after the backup, so this load would not notice a workflow that a restore had lost. It did not before either. |
+| `AuctionLoad`, `BidHistory` | As strict for the old searches | The new peek may be right at any point before its commit, even one before its workflow began. So this load would not notice a stale peek across keys. |
+| `PullTest`, `NamespacesIT`, `OverloadTest`, `ServerTest`, `PracticeTest` | Stricter | Each gains a case, and keeps its old ones. |
+| `SecurityIT`, `Bank`, `BodyAggregatorTest`, `ProgramSchemasTest` | As strict | Only their set-up has changed. |
+| `ApproversAndOperatorsIT`, and the nine tests that quote plain words | As strict | Each looks for the new words in the same place. |
