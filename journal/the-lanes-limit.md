@@ -63,6 +63,28 @@ The limit shrinks while **lag × use²** is over 3 ms, and grows while it is und
 
 **The rule as it landed was not in the two tables of real nodes.** In a flood it differs little from its row, since the use is 97% there.
 
+## The whole benchmark, before and after
+
+`bench flood --variant inline --rate 3000 --warm-up 25 --limit 4500 --duration 20 --server-cores 0-11 --driver-cores 12-31 --loops 6` ran three times on each build, alternately. The vCPUs waited for 0.4 to 1.4 s in a run. The later build also has other changes, so this is not the rule's gain alone.
+The flood lasted 20 s, and not the target's minute. No purchase aborted, every promise held, and waits were normal again after 5 s in all six runs.
+
+| | 8531344b | 83ad5fc5 |
+| --- | --- | --- |
+| Commits a second | 6,012; 6,809; 6,885 | 5,645; 6,895; 6,908 |
+| p50, ms | 89; 73; 76 | 70; 59; 61 |
+| **p99, ms** | 353; 317; 649 | **667; 331; 189** |
+| The p99 of the second half | 162; 138; 152 | 173; 104; 101 |
+| The worse p99 of the first two seconds | 403; 657; 857 | 857; 656; 621 |
+| The p99 of 3 s at the limit, before the flood | 173; 40; 35 | 50; 58; 60 |
+
+**The target of 150 ms is missed.** The median fell by a fifth, and a standing flood meets the target in two runs of three. The first two seconds are no better, and they hold a tenth of these purchases. They would hold 4% of a minute's, which still sets the p99.
+The last row may be a cost of the new rule, or of another change. We did not find out.
+
+The floor is about 100 ms, which is what later floods on one cluster had from their first second on, in most of the runs above. So the next thing to try is a warm-up that includes an overload. A [ramp for starts](first-seconds.md#a-ramp-for-starts-which-lost) has been tried.
+
+**One run collapsed.** On a busy machine, with four cores for the driver and the stubs together, a flood of 12,000 a second with three repeats built waits of 10 s, and 8,303 purchases aborted for lack of quotes. Every promise held.
+The six runs with twenty cores for them show nothing like it, so the stubs were probably saturated. We did not measure their CPU. If so, it shows a gap: starts are not held back for a service whose inline answers come later and later.
+
 ## Posted answers do not meet the limit
 
 With all answers posted over 96 connections, the lanes are under 1 ms late and the limit rests at 128. `SenderQueue` sets the pace there. Five floods of 6 to 10 s on one cluster had p99s of 316 (cold), 146, 374, 149 and 122 ms, at 1,100 to 1,750 a second, with no relation to the rule.
