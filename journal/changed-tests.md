@@ -1659,7 +1659,7 @@ The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try h
 
 ## Peeks after a new call
 
-`DialogueJudge` excused a step that polls with `peek` for timing out although its reply had come in time, if its script changes with the fare. That was [a wrong answer](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found), and the excuse is gone. The change only deletes it, so the judge is stricter.
+`DialogueJudge` excused a step that polls with `peek` for timing out although its reply had come in time, if its script changes with the fare. That was [a wrong answer](replay-retry-or-pause.md#two-false-timeouts-that-a-fourth-reading-found), and the excuse is gone. The change only deletes it, so the judge is stricter. A second reading, by a model that had not written it, agrees.
 
 ## The sample of runs that a worker keeps
 
@@ -1671,7 +1671,7 @@ A model that wrote none of these changes read their diffs, and ran nothing. It d
 
 | Test | Verdict | Reason |
 | --- | --- | --- |
-| `BusyShardTest.aRushOfBuyersWhoseShardOnlyTheLastStepShows…` | **Deleted, so looser.** | It passed at a3a5c52e2. Restoring the gentler back-pressure removed the pace that it tested. That rush is a known issue, and has no test that is expected to fail. |
+| `BusyShardTest.aRushOfBuyersWhoseShardOnlyTheLastStepShows…` | Deleted, and then restored unchanged. | Restoring the gentler back-pressure removed the pace that it tested, and the test with it. It passes without that pace, so it is back as an ordinary test. Nothing paces such a rush, so a larger one is still a known issue. |
 | `SoundMajorityTest` | As strict | The changed case keeps its three assertions, and its old steps are a new case. The leader tests that a follower answers, and not that its copy advances. So a copy that is stuck keeps the log until the disk is nearly full, which no test covers. |
 | `IdleRunsTest` | As strict | The counts are still exact, and follow the new rule. |
 | `PatchLoad` | Stricter | A restored workflow must commit all that it has sent since. Any definite refusal of its status is taken for a start after the backup, so this load would not notice a workflow that a restore had lost. It did not before either. |

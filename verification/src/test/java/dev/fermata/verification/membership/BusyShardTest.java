@@ -66,6 +66,13 @@ class BusyShardTest {
     expectShortWaitsAndLittleLoss();
   }
 
+  @Test
+  void aRushOfBuyersWhoseShardOnlyTheLastStepShowsBuildsNoQueueThere() {
+    trade(() -> any(keys), () -> any(ofTheShard));
+
+    expectShortWaitsAndLittleLoss();
+  }
+
   /** As when another team's programs keep blocking its lane. */
   @Test
   void aShardThatIsLateWhateverItsLoadHoldsNoStartBack() {
