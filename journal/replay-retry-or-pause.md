@@ -222,6 +222,12 @@ If the sleep's branch has the same past in all runs, the old firing is not held 
 | Read anew after a new deed | A request that names a changed value has to be a question, since a deed would be owed. So it misses the usual case. |
 | **Read anew after any call that is newer than the memo, unless a deed is owed** | Built. Such a run has already said something else, and no deed that it must repeat can quote the old value. The new result has a key of its own, so a run that returns to the old path gets the old one. |
 
+### What a cut peek was allowed to see
+
+A retry may pin a tuple that it has peeked at as data, and the doubt lists those tuples. That list outlived the next cut. So a record that the approver had rewritten at a price of 950 passed for "already seen" in a second retry, and bought at 90,000.
+`StaleRepliesTest` had that story for a peek, and passed by accident: a remembered peek was judged with a count of 0 copies, which missed the list. Peeks across keys gave it the true count of 1, and the full run of the tests then failed.
+Putting the 0 back would have passed that test, and left the same wrong answer to a second retry that *reads* the record, which is a new case there. A cut now empties the list, and the replay puts back only the peeks that are still in the journal. One from before the checkpoint is forgotten, which can only cause a pause.
+
 ## What it costs, and what is left
 
 - A value that changes and reaches the commit after a conversation pauses the workflow. `peek` and `resume --accept` are the cures.

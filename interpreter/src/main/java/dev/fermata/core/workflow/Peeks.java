@@ -147,6 +147,8 @@ final class Peeks {
     var tuple = seen.getPeeked();
     if (recorded == null) {
       interpreter.conversation().guard().data.notePeek(new Sighting(peek, tuple));
+    } else {
+      interpreter.conversation().guard().data.noteReplayedPeek(new Sighting(peek, tuple));
     }
     journal.record(branch, peek, seen.build());
     // A replay makes the memo too, since a migration can change its key.

@@ -56,7 +56,7 @@ public final class ReplyGuard {
     this.inherited = inherited;
     isCut = journal.length() < state.getEvents();
     spans = new RetrySpans(state);
-    data = new RetryData(interpreter, state);
+    data = RetryData.of(interpreter, state, isCut || inherited.terms() != null);
     oldCalls = new OldCalls(interpreter, state);
     if (isCut) {
       cutSayings();

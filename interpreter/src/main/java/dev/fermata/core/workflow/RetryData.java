@@ -13,8 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says which tuples a retry may get as data, although their dates are those of a reply to the run
  * before it. A new price always has such a date.
+ *
+ * @param peekedBeforeCut the peeked tuples that the run before a cut had been allowed to see
  */
-record RetryData(Interpreter interpreter, ConversationState.Builder state) {
+record RetryData(
+    Interpreter interpreter, ConversationState.Builder state, List<Long> peekedBeforeCut) {
+  /** What a removed peek was allowed to see may be a reply for the run that follows the cut. */
+  static RetryData of(Interpreter interpreter, ConversationState.Builder state, boolean isCut) {
+    var peeked = isCut ? List.copyOf(state.getDoubt().getPeekedList()) : List.<Long>of();
+    if (!peeked.isEmpty()) {
+      state.getDoubtBuilder().clearPeeked();
+    }
+    return new RetryData(interpreter, state, peeked);
+  }
+
   /**
    * Whether nothing that the last retry has unsaid can have asked for what this match finds. The
    * retry has begun at this look before a word was said, or the run before it had never listened.
@@ -77,11 +89,24 @@ record RetryData(Interpreter interpreter, ConversationState.Builder state) {
 
   /** A peek leaves no claim, but the run may go on to pin what it has been allowed to see. */
   void notePeek(Sighting seen) {
-    if (seen.stored().isEmpty() || !state.hasDoubt() || !isOnData(seen.peek().asMatch())) {
-      return;
+    if (!seen.stored().isEmpty() && state.hasDoubt() && isOnData(seen.peek().asMatch())) {
+      addPeeked(hashesOf(seen));
     }
-    var hashes = seen.tuples().stream().map(it -> Keys.hash(it.toByteString())).toList();
-    var peeked = union(hashes, doubt().getPeekedList());
+  }
+
+  /** A peek that a cut has left in the journal keeps what it was allowed to see. */
+  void noteReplayedPeek(Sighting seen) {
+    if (!peekedBeforeCut.isEmpty()) {
+      addPeeked(hashesOf(seen).filter(peekedBeforeCut::contains));
+    }
+  }
+
+  private static Stream<Long> hashesOf(Sighting seen) {
+    return seen.tuples().stream().map(it -> Keys.hash(it.toByteString()));
+  }
+
+  private void addPeeked(Stream<Long> hashes) {
+    var peeked = union(hashes.toList(), doubt().getPeekedList());
     var latest = peeked.subList(0, Math.min(peeked.size(), Conversation.REMEMBERED));
     state.getDoubtBuilder().clearPeeked().addAllPeeked(latest);
   }

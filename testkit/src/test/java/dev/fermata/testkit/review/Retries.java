@@ -123,14 +123,15 @@ final class Retries {
 
   /** It sees the approver's record only by a peek, once its pin has failed. */
   @Workflow
-  static long peeksAtARecord(Flow flow, Text unused) {
+  static long peeksAtARecord(Flow flow, Text how) {
     var price = flow.read(PRICE);
     flow.call(MAIL, new Text("please"));
     for (int hour = 0; flow.tryRead(LEASE.exactly(new Amount(0))).isPresent(); hour++) {
       flow.sleep(HOUR);
       flow.count(RATE.exactly(new Amount(hour)));
     }
-    var decision = flow.peek(LEASE).orElseThrow();
+    boolean reads = how.text().equals("reads if dear") && price.cents() > 1_000;
+    var decision = reads ? flow.read(LEASE) : flow.peek(LEASE).orElseThrow();
     flow.sleep(HOUR.multipliedBy(2));
     return price.cents() * decision.cents();
   }

@@ -136,6 +136,20 @@ class StaleRepliesTest {
   }
 
   @Test
+  void norDoesItIfTheNextRetryReadsIt() {
+    cluster.put(Polls.LEASE, new Amount(0));
+    start("peeksAtARecord", "reads if dear");
+    replace(PRICE, 900, 950);
+    skip(HOUR);
+    replace(Polls.LEASE, 0, 1);
+    skip(HOUR);
+    assertWaits(run);
+    replace(PRICE, 950, 90_000);
+
+    assertThat(run.paused().getReason()).isEqualTo("conflict");
+  }
+
+  @Test
   void aYesThatTheFirstRunDidNotNeedBuysAtNoOtherPrice() {
     start("asksAnyway", "");
     cluster.put(OK, YES);
