@@ -339,9 +339,7 @@ Four cores, which builds and the reproductions shared, allowed 1,180 new seeds w
 
 Runs from 820000000 and 831000000 were stopped with no failure so far, and are not counted.
 
-**Seed 3000000002013 is open.** It fails with `ACCEPTED_WORK`: an accepted purchase aborts, since its calls time out after 4 s while 391 answers wait for one of the service's connections. No data is lost, and the abort is reported truly. It fails at the same moment on a3a5c52e2, so it is older than the last changes to admission.
-The trace shows that the homes let starts in at about eight times their later pace for the flood's first 1.5 s. The purchase was accepted 1.2 s into the flood. So the likely cause is that the [pace](owed-answers.md#in-the-simulation) begins only once late answers show the queue, and this pool is so slow that the queue is longer than the timeout by then. We did not confirm that, and found the seed too late to change any timing.
-The story's first 62 seeds pass on 2d18982dd.
+Seed 3000000002013 is [bug 2050](bugs/2050-sudden-flood-of-posted-answers.md), which is open. The story's first 62 seeds pass on 2d18982dd.
 
 ### The reproductions
 
