@@ -341,6 +341,25 @@ Runs from 820000000 and 831000000 were stopped with no failure so far, and are n
 
 Seed 3000000002013 is [bug 2050](bugs/2050-sudden-flood-of-posted-answers.md), which is open. The story's first 62 seeds pass on 2d18982dd.
 
+### After the full run of the tests
+
+That run found [a third wrong answer](replay-retry-or-pause.md#what-a-cut-peek-was-allowed-to-see), which aa21f78b8 fixes. These new seeds ran around it.
+
+| Build | First seed and number | Failed |
+| --- | --- | --- |
+| Before that fix | 1,000 each from 870000000 and 870003000, 600 from -870002000, and 300 from 500870002000 | -870001716 |
+| With it | 1,000 from 880000000, 600 from -880002000, 300 from 500880002000, and 400 from 500000060000 | -880001881 and 500000060125 |
+
+None of the three is a wrong answer, and all three stay open.
+
+| Seed | Check | What its trace shows |
+| --- | --- | --- |
+| -870001716 | `REPLIES` | A needless pause that the known issues list. The workflow had slept and then asked, and its reply came before a harmless change was noticed. |
+| 500000060125 | `REPLIES` | A needless pause that they list too. A retry had taken a seat again, so that seat was not swapped when it was lost. |
+| -880001881 | `NOTHING_LEFT` | Two moves have not ended after 156 s. Two nodes were replaced, and one leader sent over a dozen copies at once, which shared the simulation's 64 KB a second. Each took 90 to 125 s, and most had finished. We did not find out why one replica then needed a second copy. |
+
+With the fix, 4,000 new scripts of `RandomRetriesTest` and 400 of `TimetablesTest` pass.
+
 ### The reproductions
 
 These ran on a3a5c52e2, two at a time on four busy cores. Of 87 cases, 74 pass as they are written: both of BA, all 5 of BB, all 3 of O, 15 of 17 in AA, 8 of 18 in AC, all 10 of AD, all 17 of AE, and 14 of 15 in AF.

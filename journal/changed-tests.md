@@ -1667,7 +1667,7 @@ The benchmarks' driver now sends `Fermata-Repeat` on a start whose earlier try h
 
 ## A second reading of the changes since a3a5c52e2
 
-A model that wrote none of these changes read their diffs, and ran nothing. It did not read the benchmarks' driver or `LimitsPage`.
+A model that wrote none of these changes read their diffs, and ran nothing. It did not read `LimitsPage`.
 
 | Test | Verdict | Reason |
 | --- | --- | --- |
@@ -1677,5 +1677,7 @@ A model that wrote none of these changes read their diffs, and ran nothing. It d
 | `PatchLoad` | Stricter | A restored workflow must commit all that it has sent since. Any definite refusal of its status is taken for a start after the backup, so this load would not notice a workflow that a restore had lost. It did not before either. |
 | `AuctionLoad`, `BidHistory` | As strict for the old searches | The new peek may be right at any point before its commit, even one before its workflow began. So this load would not notice a stale peek across keys. |
 | `PullTest`, `NamespacesIT`, `OverloadTest`, `ServerTest`, `PracticeTest` | Stricter | Each gains a case, and keeps its old ones. |
+| The driver's `Fermata-Repeat` | The same load | It marks only a try that follows an unknown answer, and keeps its pauses. |
+| The audit's forgery of a second lease | As strict | The checker is unchanged. The forgery now copies only a claim whose lease is sure to last, and must still be caught. |
 | `SecurityIT`, `Bank`, `BodyAggregatorTest`, `ProgramSchemasTest` | As strict | Only their set-up has changed. |
 | `ApproversAndOperatorsIT`, and the nine tests that quote plain words | As strict | Each looks for the new words in the same place. |
