@@ -348,7 +348,7 @@ That run found [a third wrong answer](replay-retry-or-pause.md#what-a-cut-peek-w
 | Build | First seed and number | Failed |
 | --- | --- | --- |
 | Before that fix | 1,000 each from 870000000 and 870003000, 600 from -870002000, and 300 from 500870002000 | -870001716 |
-| With it | 1,000 from 880000000, 600 from -880002000, 300 from 500880002000, and 400 from 500000060000 | -880001881 and 500000060125 |
+| With it | 1,000 each from 880000000 and 880003000, 600 from -880002000, 300 from 500880002000, and 400 from 500000060000 | -880001881 and 500000060125 |
 
 None of the three is a wrong answer, and all three stay open.
 
