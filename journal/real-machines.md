@@ -1,5 +1,16 @@
 # The peak on real machines, with a death
 
+## The questions for the release's code, written before any machine was borrowed
+
+The runs below used builds whose back-pressure was faulty, and whose lanes counted the hops' delay as their own lag. Both have changed since, and only slow hops between real machines can show whether that helped.
+
+| Question | The smallest cluster that answers it |
+| --- | --- |
+| Does a lane still refuse starts beside idle cores at 2,500 a second, before and after a death? Is the release better than `804cb734` in three alternating runs of each? | Six machines of 4 cores, and three of 8 for the load |
+| Do six machines now carry 5,000 a second, and five after a death? If not, in which phase does a purchase wait, and what is full? Do two lanes help? | A second such set, and one machine of 8 cores that judges the histories of both |
+| If the new admission is sound there: at the brief's size, is the tail of the starts gone, and does every promise hold with a million parked branches, kills and power cuts? | 300 machines of 3 cores, and eight of 8 for the load |
+| With enough load machines, what do 300 cores make of 50,000 a second, and of the loss of a zone at 30,000? | 37 machines of 8 cores, and sixteen of 8 for the load |
+
 ## The questions, written before any machine was borrowed
 
 One machine cannot answer these. Its packets are nearly free, a dead process there resets its connections, and 32 cores cannot hold the nodes with their load.
