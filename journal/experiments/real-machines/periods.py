@@ -20,7 +20,7 @@ for file in (*histories.glob("load*.history"), histories / "faults.history"):
                 events[kind].append((it["beganAt"], it["endedAt"]))
             elif "-due" in it["workflow"]:
                 due = int(it["workflow"].rsplit("-due", 1)[1])
-                events[kind].append((due, it.get("seenAt") or it["beganAt"], bool(it.get("reason"))))
+                events[kind].append((due, it.get("seenAt") or it["beganAt"], bool(it.get("reason")), it["workflow"]))
 
 
 def cores(folder, began, ended):
@@ -28,7 +28,8 @@ def cores(folder, began, ended):
     for file in sorted(folder.glob("*.samples")):
         samples = [json.loads(it) for it in file.open() if it.startswith("{") and it.endswith("}\n")]
         inside = [it for it in samples if began <= it["at"] * SECOND <= ended]
-        if len(inside) > 1:
+        # A node that was started again counts its time from zero.
+        if len(inside) > 1 and all(sum(a["process"]) <= sum(b["process"]) for a, b in zip(inside, inside[1:])):
             a, b = inside[0], inside[-1]
             ticks = 100 * (b["at"] - a["at"])
             user, nice, system, idle, disk, irq, soft, stolen = ((y - x) / ticks for x, y in zip(a["machine"], b["machine"]))
@@ -41,10 +42,10 @@ def cores(folder, began, ended):
 def report(name, began, ended):
     seconds = (ended - began) / SECOND
     outcomes = [it for it in events["Outcome"] if began <= it[0] < ended]
-    waits = sorted((seen - due) / 1e3 for due, seen, _ in outcomes) or [0]
+    waits = sorted((seen - due) / 1e3 for due, seen, *_ in outcomes) or [0]
     starts = [it for it in events["Submission"] if began <= it[1] < ended]
-    refused = sum(it[0] in refused_dues for it in starts)
-    committed = sum(began <= seen < ended and not aborted for _, seen, aborted in events["Outcome"])
+    refused = sum(it[3] in refusals for it in starts)
+    committed = sum(began <= seen < ended and not aborted for _, seen, aborted, _ in events["Outcome"])
     print(f"{name}, {seconds:.0f} s: offered {len(starts) / seconds:.0f}/s, committed {committed / seconds:.0f}/s,",
           f"refused {refused} ({refused / max(1, len(starts)):.1%}), aborted {sum(it[2] for it in outcomes)},",
           "p50 {:.0f}, p99 {:.0f}, max {:.0f} ms".format(*(waits[int(it * (len(waits) - 1))] for it in (.5, .99, 1))))
@@ -55,7 +56,7 @@ def report(name, began, ended):
                 for key in rows[0] if any(values := [it[key] for it in rows])))
 
 
-refused_dues = {it[0] for it in events["Refusal"]}
+refusals = {it[3] for it in events["Refusal"]}
 approval = events["Submission"][0][0] - events["Submission"][0][1]
 beginnings = [it[0] for it in events["Window"]]
 # Starts and approvals both come at the full rate only between these two times.
