@@ -13,7 +13,7 @@ The earlier runs, at the end of this page, used builds whose back-pressure was f
 
 ## The release's code: method
 
-The build is f3873dac6. The fixes that followed it do not touch admission or the commit. [The scripts](experiments/real-machines/README.md) and [their whole output](experiments/real-machines/results-f3873dac6.txt) are kept.
+The build is f3873dac6. The few fixes that followed it were not run on these machines. [The scripts](experiments/real-machines/README.md) and [their whole output](experiments/real-machines/results-f3873dac6.txt) are kept.
 The purchase and the waits are as in [the earlier method](#method). Every cluster was new, and had its tokens in SeaweedFS. Both builds were loaded by the new build's drivers and stubs. The runs on 300 machines, on 300 cores and with flags had [the probe](experiments/where-time-goes/probe.patch).
 
 **All three targets are missed again.** Every promise held in all 23 histories, which have 8.3 million commits and no abort.
