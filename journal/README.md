@@ -142,7 +142,7 @@ that was busy with other work; the pages say which.
 | [One ledger for the heap](memory-ledger.md) | Shares that came to 159%, ceilings that come to 80%, and attempts to fill them; [the bound of each collection](memory-audit.md) |
 | [Flow control](flow-control.md) | A burst that closed its own connection for ever |
 | [Scaling out](scaling-out.md) | Packets that share no write, the worst machine, and a connection that was deaf |
-| [Real machines](real-machines.md) | Six machines with a death, 300 cores with a lost zone, 300 machines under power cuts, and the tuning that gained nothing |
+| [Real machines](real-machines.md) | The release beside the last one on six machines with a death, 300 cores with a lost zone, 300 machines under power cuts, and the tuning that gained nothing |
 | [Start groups](start-groups.md) | What the slowest 1% wait for, and why a busy cluster starts workflows in groups |
 | [The path to the ack](path-to-the-ack.md) | Its sixteen hops, shorter positions, and the cuts that lost |
 | [The machine code](machine-code.md) | No flag of the JVM wins; a log index without objects |
