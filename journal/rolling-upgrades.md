@@ -87,6 +87,21 @@ This follows from the layout and the figures above, and we ran nothing new. Node
 
 So the rule for three nodes holds for any number: upgrade below a third of the limit. **The target for six nodes is missed.**
 
+## Workflows that were never converted
+
+The audit upgraded a loaded cluster to `NextRelease`. In each of three runs, three to six workflows then stayed `running` for good, even after a restart of all nodes.
+All had begun on the old release just before their shard's handover, so we first suspected the handover, the indexes of parked workflows and the new ways of parking. None of those was at fault.
+
+`NextRelease` raises the encoding, so each running workflow is converted before it runs on. A conversion is a migration, and a home refuses one whose verdict has not counted all of the workflow's messages.
+`ConversionCheck` never counted them. So a workflow that had had any message was checked and refused again and again, with no line in any log.
+
+Reading the rest of that path showed two more faults of the same kind. A conversion cleared the workflow's `onEnd`, and the answer types of its open calls, since only a real migration names those anew.
+
+The verdict now counts the messages, and a migration that keeps the program keeps what that program has declared. `ConvertedMessagesTest` and `ConversionTest` cover the three.
+
+No release was affected. Messages, `onEnd` and answer types are all younger than encoding 3, which both `804cb734` and this build have, so no logged command has another result now.
+That is also why the fixtures could not show it. The simulation's two formats share one encoding, so it converts nothing: a release that raises the encoding should close that gap first.
+
 ## Not done
 
 - No test rolls the last *release* to this build, since `804cb734` cannot roll. From the next release on, the old side of `RollingUpgradeIT` should be that release.

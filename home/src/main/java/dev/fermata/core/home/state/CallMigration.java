@@ -44,7 +44,7 @@ record CallMigration(CallTable table, long time) {
   }
 
   /** Stores what the new program changes, and gives up the calls that it does not make. */
-  void apply(Migrate migrate) {
+  void apply(Migrate migrate, boolean keepsTheProgram) {
     var verdict = migrate.getVerdict();
     if (migrate.getEncoding() >= OldAnswerLimit.ENDS_WITH_ENCODING) {
       table.answers.convert();
@@ -56,7 +56,9 @@ record CallMigration(CallTable table, long time) {
     verdict.getFactsList().forEach(table::setFacts);
     verdict.getDroppedCallsList().forEach(call -> leaveOut(call, true));
     verdict.getLeftQuestionsList().forEach(call -> leaveOut(call, false));
-    adopt(verdict.getAwaitedList());
+    if (!keepsTheProgram) {
+      adopt(verdict.getAwaitedList());
+    }
     verdict.getDeclaredList().forEach(this::setAnswerType);
     verdict.getNewTermsList().forEach(this::setTerms);
   }

@@ -497,13 +497,15 @@ public final class WorkflowState {
     }
     if (verdict.getCheckpoint().getPiece() == 0) {
       chronicle.migrated(migrate, journal.length());
-      new CallMigration(calls, time).apply(migrate);
+      // A conversion keeps the program, and so all that the program has declared.
+      boolean converts = migrate.getProgram().equals(start.getProgram());
+      new CallMigration(calls, time).apply(migrate, converts);
       int encoding = Math.max(start.getEncoding(), migrate.getEncoding());
       start =
           start.toBuilder()
               .setProgram(migrate.getProgram())
               .setEncoding(encoding)
-              .setOnEnd(migrate.getOnEnd())
+              .setOnEnd(converts ? start.getOnEnd() : migrate.getOnEnd())
               .build();
     }
     journal.migrate(verdict);

@@ -96,6 +96,7 @@ public final class ConversionCheck {
 
   private MigrationVerdict verdict() {
     var verdict = MigrationVerdict.newBuilder().setUntil(question.getHistory().getUntil());
+    verdict.setMessages(MigrationCheck.messagesOf(question.getHistory()).size());
     var difference = difference();
     if (difference.isPresent()) {
       return verdict.setDifference(difference.get()).build();

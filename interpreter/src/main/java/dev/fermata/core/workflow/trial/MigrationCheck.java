@@ -177,7 +177,7 @@ public final class MigrationCheck {
 
   private MigrationVerdict check(History history) {
     var verdict = MigrationVerdict.newBuilder().setUntil(history.getUntil());
-    var messages = history.getAnswersList().stream().filter(Answer::hasEnvelope).toList();
+    var messages = messagesOf(history);
     verdict.setMessages(messages.size());
     for (var message : question.getAllowRepeats() ? List.<Answer>of() : messages) {
       var envelope = message.getEnvelope();
@@ -393,6 +393,11 @@ public final class MigrationCheck {
         .filter(it -> !it.getWaived() && !execution.hasMade(it.getCall()))
         .filter(it -> Ledger.isDeed(it) || !cancelled.contains(it.getCall()))
         .toList();
+  }
+
+  /** A verdict must say how many these are, or the home takes it for outdated. */
+  static List<Answer> messagesOf(History history) {
+    return history.getAnswersList().stream().filter(Answer::hasEnvelope).toList();
   }
 
   static Set<ByteString> keysOf(History history) {
