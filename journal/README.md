@@ -121,6 +121,7 @@ that was busy with other work; the pages say which.
 | [The first runs with resharding](first-runs-with-resharding.md) | 3 to 300 machines, before the second attempts |
 | [The benchmark at `e4285b24`](earlier-performance-e4285b24.md) | The peers, ten minutes, and the bytes of a purchase, before the work on the light load |
 | [The last comparisons](final-comparisons.md) | Every run behind the manual's figures, against `c80dc072`, the baseline and our targets |
+| [The release's figures](release-figures.md) | Every run behind the manual's figures, and the verdict on each target |
 | [The figures at `ffe18162`](earlier-figures-ffe18162.md) | The peers and all scenarios; against `d5e6845` and the baseline, and what triggers, a feed reader and tracing cost |
 | [The manual's figures](figures-and-their-builds.md) | Which build each is of, and how they compare with earlier ones |
 | [Earlier runs at scale](earlier-scale-runs.md) | 12 to 300 machines, before resharding and placement by load |
