@@ -39,7 +39,7 @@ const onDisk = (how) => async (stage, node) => {
   stage.revive(node);
 };
 
-const FAULTS = {
+export const FAULTS = {
   kill: away('kill', 'revive'),
   freeze: away('freeze', 'thaw'),
   cut: away('cutOff', 'heal'),
@@ -71,7 +71,7 @@ const FAULTS = {
 };
 
 /** The leader of the hottest counter, of the service's claims, or any node. */
-async function victimOf(stage) {
+export async function victimOf(stage) {
   const key = stage.choices.pick(['a', 'mill', null]);
   if (!key) return stage.choices.pick(stage.cluster.nodes);
   return stage.nodeOf((await leadersWithout(stage))[await stage.shardOf(`key=${key}`)]);
@@ -82,7 +82,7 @@ async function chainedAttempts({ cluster }) {
   return sum(pages.flatMap(({ answer }) => [...`${answer}`.matchAll(/^fermata_chained_attempts_total\S* (\S+)/gm)]).map(([, count]) => Number(count)));
 }
 
-function judge(stage, { constructor: kind, record }) {
+export function judge(stage, { constructor: kind, record }) {
   stage.write({ kind: 'history', of: kind.name, record });
   const complaints = [...kind.judge(record)];
   complaints.slice(0, 20).forEach((complaint) => stage.expect(false, complaint));

@@ -2,6 +2,7 @@
 import fs from 'node:fs';
 import { now, sleep } from '../rig/basics.mjs';
 import { BUSY } from '../busy/scenes.mjs';
+import { DEALS, NEXT_RELEASE, OVERLOAD, STANDBY } from '../deals/scenes.mjs';
 import { Cluster } from '../rig/cluster.mjs';
 import { serve } from '../rig/door.mjs';
 import { BACKUPS } from './backups.mjs';
@@ -35,6 +36,10 @@ export const SCENES = {
   news: NEWS,
   teams: TEAMS,
   busy: BUSY,
+  deals: DEALS,
+  overload: OVERLOAD,
+  standby: STANDBY,
+  'next-release': NEXT_RELEASE,
   promotion: PROMOTION,
   evictions: EVICTIONS,
   oddities: ODDITIES,
