@@ -109,9 +109,10 @@ export const STANDBY = {
 async function nextRelease({ command, dir }) {
   const [home, folder] = [path.dirname(command), `${dir}-next`];
   const making = `dev.fermata.verification.driver.NextRelease.build(Path.of("${home}"), Path.of("${folder}"))`;
-  fs.writeFileSync(`${folder}.java`, `void main() throws Exception { ${making}; }`);
+  fs.mkdirSync(folder);
+  fs.writeFileSync(`${folder}/Make.java`, `void main() throws Exception { ${making}; }`);
   const jdk = (await run(command, ['jdk'])).stdout.trim();
-  await run(`${jdk}/bin/java`, ['-cp', `${home}/cli/target/fermata.jar:${home}/cli/target/lib/*`, `${folder}.java`]);
+  await run(`${jdk}/bin/java`, ['-cp', `${home}/cli/target/fermata.jar:${home}/cli/target/lib/*`, `${folder}/Make.java`]);
   return `${folder}/classes`;
 }
 
