@@ -115,7 +115,11 @@ export class Leases {
   }
 
   static FORGERIES = {
-    'a call is leased twice at once': ({ claims }) => claims.push({ ...claims.find(({ calls, sent, got }) => calls?.length && !calls[0].once && got - sent < 1000), claim: 'forged' }),
+    'a call is leased twice at once': ({ claims }) => {
+      // A late repeat of a claim may be answered after its lease is sure to last.
+      const first = claims.find(({ claim, calls, got }) => calls?.length && !calls[0].once && claims.every((other) => other.claim !== claim || got - other.sent < 1000));
+      claims.push({ ...first, claim: 'forged' });
+    },
     'a repeat of a claim is empty': ({ claims, replies }) => {
       const first = claims.find(({ calls, sent, got }) => got - sent < 100 && calls?.some(({ call }) => !replies.some((reply) => reply.call === call)));
       claims.push({ ...first, sent: first.got + 1, got: first.got + 2, calls: [] });

@@ -32,6 +32,16 @@ async function found(stage) {
   return [Approvals, Holdings, Bids, Ramps, Leases, Counters].map((Load) => new Load(stage, hashes.slice(1)));
 }
 
+/** Keeps what the cluster says about the workflows that still run, and a copy of its disks. */
+async function keepEvidence(stage) {
+  const { dir, nodes } = stage.cluster;
+  const { workflows } = await stage.ask('GET', '/v1/workflows?state=running');
+  stage.note(`still running: ${workflows.map(({ id }) => id)}`);
+  for (const { id } of workflows) fs.writeFileSync(`${dir}/${id}.json`, JSON.stringify(await stage.ask('GET', `/v1/inspections/${id}`), null, 1));
+  await stage.kill(...nodes);
+  for (const { data } of nodes) await run('cp', ['-a', data, `${data}.kept`]);
+}
+
 async function during(stage, loads, disturb) {
   let isBusy = true;
   const running = Promise.all(loads.map((load) => load.run(() => isBusy)));
@@ -39,7 +49,9 @@ async function during(stage, loads, disturb) {
   await disturb();
   await sleep(4000);
   isBusy = false;
-  assert.ok(await stage.inTime(60, running), 'R6: requests have no outcome a minute after the repair');
+  const hasEnded = await stage.inTime(60, running);
+  if (!hasEnded) await keepEvidence(stage);
+  assert.ok(hasEnded, 'R6: requests have no outcome a minute after the repair');
   for (const load of loads) stage.note(await load.finish());
   stage.expectNoCrash();
   await stage.expectNoHolds();
