@@ -224,7 +224,9 @@ const RULES = {
     const cases = history.cases('fails').filter(({ id }) => history.end(id));
     for (const { id, mode } of cases) {
       const { state, reason } = history.end(id);
-      const reasons = ['failed', 'halted', { tuple: 'survived', memory: 'cancelled' }[mode]];
+      // An earlier release skipped a malformed tuple. Now it pauses the workflow, which the load cancels.
+      const ofMalformed = { old: ['survived'], mixed: ['survived', 'cancelled'], w: ['cancelled'] }[id.split('-')[0]];
+      const reasons = ['failed', 'halted', ...({ tuple: ofMalformed, memory: ['cancelled'] }[mode] ?? [])];
       if (!reasons.includes(reason)) yield `${id} (${mode}) ended as ${state} ${reason}`;
     }
     return history.cases('fails').length > 0 ? { 'programs that threw': cases.length } : { faults: history.all('fault').length };

@@ -208,7 +208,8 @@ export class RoughLoad {
       state = answer.state;
       // A thrown OutOfMemoryError looks like a true one, for which the documents promise a pause.
       const isRunaway = mode === 'memory' && answer.paused?.reason === 'runaway';
-      if (isRunaway || answer.paused?.reason === 'conflict') await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
+      const isMalformed = mode === 'tuple' && answer.paused?.reason === 'malformed-tuple';
+      if (isRunaway || isMalformed || answer.paused?.reason === 'conflict') await this.client.insist({ op: 'cancel', id }, 'DELETE', `/v1/workflows/${id}`);
     }
   }
 
