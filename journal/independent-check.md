@@ -495,3 +495,65 @@ One log has a stack trace: a sandbox process wrote "Broken pipe" when its node w
 - Upgrades of five replicas or from format 3, `--max-format`, draining and adding nodes, read-only mode, `--trust-disk-after`, TLS, clocks, and full or damaged disks.
 - The other `--overlap` and `--missed` policies, cancellation notices, `--limit`, OAuth, discarding calls, `--allow-repeats`, and anything that needs a retention to pass, such as the feed's 410.
 - Rates near the peak, very large commits, and more than five nodes.
+
+## The check of release 0.6, on 10 January 2027
+
+A model that had written none of the product added 19 promises to [the list](promises.md): D1 to D5, E1 to E3, R28, Q6, Q7, M6 to M8, O14, O15 and A7 to A9, of which A9 was not tried.
+It worked from the documents. Of the Java code it read only `NextRelease`, `RollingUpgradeIT` and a few lines of the benchmark that uses them, to make a newer build.
+It added the parts `deals`, `standby`, `next-release` and `overload` to [the audit](../verification/audit/README.md).
+
+**No run lost data or gave a wrong answer. Three faults kept workflows from ending or shards from serving. One was fixed, and two were open when this check ended.**
+
+### Runs
+
+Every node was its own process. Up to three clusters shared eight cores with their loads. The *frozen* code is that of f3873dac6. The *middle* code, 0f97cc071, adds a fix of peeks.
+The *final* code, that of 13a8cef08, also has the fix of the first finding. Every run that reached its load is listed.
+
+| Part | Code | Seed | Result |
+| --- | --- | --- | --- |
+| `deals` | Frozen, final | 201, 212 | Passed, each with 10 faults. Together 2,647 approvals with 1,456 paused, 1,448 resizes, 5,412 ordered reads, 803 migrations, 3,299 leases and 11,139 commits on counters |
+| `standby`, both scenes | Frozen | 203 | No promise was broken, but **one scene failed**, since a forgery went uncaught. See below |
+| `standby`, both scenes | Final | 203 | Passed. Each history spans a promotion under load: 1,285 approvals, and 8,016 commits on counters |
+| `next-release` | Frozen | 202, 202, 204 | **Failed 3 of 3:** 3, 6 and 3 workflows never ended |
+| `next-release` | Final | 202 and 204, twice each | Passed 4 of 4: 5,702 approvals, 8,883 leases and 28,881 commits on counters |
+| `overload` | Frozen | 206 | **Failed N22.** All answers were right: 1,248 starts accepted and 15,570 tries refused. Of the repeats of accepted starts, 0 of 198 got 429 with `Fermata-Repeat`, and 159 of 198 without |
+| `busy`, both scenes | Frozen | 208 | Passed: 20 faults, 15,105 commits on counters, 3,231 leases and 3,999 timed ids |
+| `contract` | Middle | 211 | Passed its 48 checks |
+| `parked`, from 804cb734 | Middle | 209 | **Failed:** 48 workflows waited for ever, and one had a pause that the audit did not know. Its ten other rules were kept, with 198 workflows parked throughout |
+| `rough` | Middle | 210 | **Failed.** It met that same pause 29 times. Its drain was also still moving replicas at the deadline, on overloaded nodes, so it took no stock |
+| `rough`, which now knows that pause | Final | 210 | Passed: 7 faults, 5,794 commits and 2,575 rewinds. The drain took 68 s |
+| `3-nodes` | Final | 213 | Passed: the five promises under 11 faults, with 3,117 commits, 19,149 calls and 15 forgeries caught |
+
+The first `rough` ran beside two other clusters and two builds, which was a mistake: the part wants eight idle cores. That probably explains its slow drain, but the second run also shared its cores, and nothing else confirms it.
+
+### Findings
+
+1. **A rolling upgrade left workflows running for ever. This is fixed.** Each had had a message, and was last run by the old release. No restart woke it, and no log mentioned it.
+   The audit blamed the moment of the handover, which was wrong. The conversion to a newer encoding was refused for any workflow with a message, as [the page on rolling upgrades](rolling-upgrades.md) says.
+2. **A flood of workflows with a costly first step topples leaders. It was open when this check ended, and `overload` fails on it.** Each start computes for tens of milliseconds, and reads nothing. Event loops ran up to 4 s late.
+   While one of three nodes was frozen or dead, the other two kept losing their leaders for over 30 s, and about one start a second got in. The cluster recovered once the flood had ended.
+   With a `Fermata-Flow` header on each start, the same seed passed, and 4,436 starts got in. That was one run, of a copy of the part. It suggests that the cost is the trial run by which a node finds a start's flow.
+3. **A workflow waits unseen if a tuple that it took is gone after a reply. This is open, and `parked` fails on it.** It is not paused, and commits rightly if such a tuple is put back.
+   It also waits if the take had only won a race against a call, which would now win. One node with no fault shows it. `parked` meets it because the old release's programs have no read-only calls there. It is a [known issue](../docs/known-issues.md).
+
+### Can it fail?
+
+Each passing scene of `deals`, `standby` and `next-release` doctors its record in 24 ways, and its judges caught them all. `overload` has three more.
+Four patches of `verification/planted` were also applied, unread but for their titles, to one copy of the frozen code.
+
+| Planted bug | Caught by |
+| --- | --- |
+| `replay-ignores-its-commit` | `deals`, D2: a new price was committed on an old approval |
+| `ordered-read-allows-phantoms` | `deals`, E2, 13 times |
+| `merge-passes-an-unread-row` | `deals`, E1, once |
+| `standby-holds-no-answer` | `standby`: the promoted cluster answered 404 for an accepted workflow |
+
+### Changes to the audit's old parts
+
+- The forgery of a second lease could copy a late repeat of a claim, whose answer proves no overlap. It now copies an early one, and is caught in the record that had failed. A second reader found it as strict.
+- The rough load now expects the documented pause `malformed-tuple`, and cancels that workflow. It had waited for the outcome of the earlier release, which skipped such a tuple. A second reader found it as strict.
+
+### Not run
+
+The audit's other parts, among them all with five replicas, `power`, `clocks`, `backups`, `turns`, `teams` and `doors`. Several were written for the old rules of rewinds, and may be out of date as `rough` was.
+The new parts have three nodes and a `file:` archive. They do not try `resume --waive`, swapped tuples, reply tuples, timers in replays, an outage of the archive's store, `restore --follow`, or `upgrade --check`.
