@@ -65,6 +65,7 @@ public final class Supervisor {
    */
   private final SequencedMap<String, Long> recentOverruns = new LinkedHashMap<>();
 
+  private final TrialBudget trials = new TrialBudget();
   private int queuedMessages;
 
   public Supervisor(Isolation isolation, CrashSuspects suspects, Loop loop) {
@@ -99,10 +100,16 @@ public final class Supervisor {
         : check(start, "input", Optional.empty(), () -> program.problemWith(start));
   }
 
-  /** See {@link FirstStep}. Null if the type's code has lately overrun, or does so now. */
+  /**
+   * See {@link FirstStep}. Null if the type's code has lately overrun or does so now, or if such
+   * trials have used up their share of the lane.
+   */
   public @Nullable List<String> keysOfFirstStep(Program program, Start start, int enough) {
     var type = start.getType();
-    if (suspects.contains(start.getWorkflow()) || hasStrikes(type)) {
+    long beganAt = loop.micros();
+    if (suspects.contains(start.getWorkflow())
+        || hasStrikes(type)
+        || !trials.allowsTrial(beganAt)) {
       return null;
     }
     try {
@@ -113,6 +120,8 @@ public final class Supervisor {
     } catch (RuntimeException bug) {
       LOG.error("{}: the interpreter failed in the trial of a start", start.getWorkflow(), bug);
       return null;
+    } finally {
+      trials.charge(beganAt, loop.micros());
     }
   }
 
