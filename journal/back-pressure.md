@@ -88,6 +88,21 @@ We repeated it in virtual time, on the fleet of `BusyShardTest`. Links took 2 to
 
 The last three rows differ by no more than chance, and no bound is the least code. The commit "Let the limit grow again while writes are slow" removed it.
 
+## A budget for trials
+
+**The independent check found that the trial of a first step could topple leaders.** In its flood, each first step computed for tens of milliseconds and read nothing. The door tried that step for every start that had to wait, including those that it then refused.
+No queue bounds that work, since it comes before admission. Our wrong guess was that the watchdog, which stops a step after 80 ms, was bound enough.
+
+`TrialBudget` now gives trials a quarter of a lane's time, and 50 ms in a row. A start that is not tried is in the flow of those that name none. The quarter is a choice: a purchase's trial is cheap, and should stay well below it.
+
+| `SEED=206 verification/audit/run overload`, one run each on 8 cores | Verdict | Starts accepted |
+| --- | --- | --- |
+| No budget | Fails: the two nodes that are left keep losing their leaders | 1,248 |
+| No budget, and each start names its flow, so that none is tried | Passes | 4,436 |
+| With the budget | Passes | 6,920 |
+
+The simulation cannot show this, since its code takes no time. The budget's author made the last run, with the checker's part unchanged. The flash sale was not timed with it.
+
 ## What is left
 
 - The limit can still balloon when lanes share their cores with the compiler and the collector. [Its present rule](the-lanes-limit.md) lets such a lane be 12 ms late.

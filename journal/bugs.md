@@ -358,6 +358,9 @@ None of the three is a wrong answer, and all three stay open.
 | 500000060125 | `REPLIES` | A needless pause that they list too. A retry had taken a seat again, so that seat was not swapped when it was lost. |
 | -880001881 | `NOTHING_LEFT` | Two moves have not ended after 156 s. Two nodes were replaced, and one leader sent over a dozen copies at once, which shared the simulation's 64 KB a second. Each took 90 to 125 s, and most had finished. We did not find out why one replica then needed a second copy. |
 
+Later, with that fix, 600 seeds from -880005000, 300 from 500880005000 and 1,000 from 880006000 had one more failure, which is open too.
+In seed 880006073 (`HONEST_ANSWERS`) a workflow lost its permit, waited for another, got an equal one, and was then paused, because a posted answer had come. It committed nothing.
+
 With the fix, 4,000 new scripts of `RandomRetriesTest` and 400 of `TimetablesTest` pass.
 
 ### The reproductions

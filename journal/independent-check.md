@@ -530,7 +530,7 @@ The first `rough` ran beside two other clusters and two builds, which was a mist
 
 1. **A rolling upgrade left workflows running for ever. This is fixed.** Each had had a message, and was last run by the old release. No restart woke it, and no log mentioned it.
    The audit blamed the moment of the handover, which was wrong. The conversion to a newer encoding was refused for any workflow with a message, as [the page on rolling upgrades](rolling-upgrades.md) says.
-2. **A flood of workflows with a costly first step topples leaders. It was open when this check ended, and `overload` fails on it.** Each start computes for tens of milliseconds, and reads nothing. Event loops ran up to 4 s late.
+2. **A flood of workflows with a costly first step topples leaders. It was open when this check ended, and [has been fixed since](back-pressure.md#a-budget-for-trials).** Each start computes for tens of milliseconds, and reads nothing. Event loops ran up to 4 s late.
    While one of three nodes was frozen or dead, the other two kept losing their leaders for over 30 s, and about one start a second got in. The cluster recovered once the flood had ended.
    With a `Fermata-Flow` header on each start, the same seed passed, and 4,436 starts got in. That was one run, of a copy of the part. It suggests that the cost is the trial run by which a node finds a start's flow.
 3. **A workflow waits unseen if a tuple that it took is gone after a reply. This is open, and `parked` fails on it.** It is not paused, and commits rightly if such a tuple is put back.
