@@ -160,6 +160,7 @@ that was busy with other work; the pages say which.
 | [Fault tests](fault-tests.md) | Real processes and real machines |
 | [The independent check](independent-check.md) | The promises, judged without reading the code |
 | [Planted bugs](planted-bugs.md) | Showing that the checks can fail |
+| [The check of release 0.6](release-check.md) | The upgrade from 804cb734, the demo, the reproductions and the planted bugs: what passed, and what was not run |
 | [Bugs](bugs.md) | Every bug that a check found, and which check |
 | [What the fixes cost](cost-of-the-bug-round.md) | The purchase, before and after the fixes for an outside review |
 | [One page for each bug](bugs/) | The bugs found since `ed741bd2`: cause, fix, test, cost and review |
