@@ -361,6 +361,12 @@ None of the three is a wrong answer, and all three stay open.
 Later, with that fix, 600 seeds from -880005000, 300 from 500880005000 and 1,000 from 880006000 had one more failure, which is open too.
 In seed 880006073 (`HONEST_ANSWERS`) a workflow lost its permit, waited for another, got an equal one, and was then paused, because a posted answer had come. It committed nothing.
 
+On the release's own code, 2,400 seeds from 890000000 and 1,200 from -890002000 had one failure. **By its trace, seed -890001943 (`RESERVATIONS`) is a false alarm of the checker.**
+It counts four reservations of three seats, but one of the four, w41, had already committed and taken its seat. A late repeat of w41's last append was accepted without its ending, and `TicketWatch.onHomeCommand` took that for a rerun.
+The checker should keep a workflow as ended once it has committed. It is unchanged, since nobody had the time to give that change a second reading.
+
+In all, 12,880 new seeds ran for this release where 30,000 were wanted, and six failed.
+
 With the fix, 4,000 new scripts of `RandomRetriesTest` and 400 of `TimetablesTest` pass.
 
 ### The reproductions
