@@ -21,7 +21,7 @@ Each command ran through [brief](experiments/release-figures/brief), which only 
 | A hot counter: 2 s | 7.4 s | **Missed** |
 
 The outages ran at 2,700 a second, which is 60% of an assumed limit of 4,500. The runs below put the limit nearer to 4,000, so that load is if anything too high.
-Calls that Fermata withholds were not measured again. The flash sale and [the hard purchase](hard-purchase.md) had not been measured again when the manual's pages were written.
+Calls that Fermata withholds were not measured again. The flash sale and the hard purchase are [at the end](#the-hard-purchase-and-the-flash-sale).
 
 ## The standard purchase
 
@@ -139,3 +139,26 @@ They are of earlier builds of this round, and were not run in turn with today's.
 | Hot counter | 4.5 to 6.1 s in three runs |
 | Inline flood of 30 s, at three times 4,563 | 6,741 committed a second, a median of 84, a p99 of 421, and 155 in the second half. A later run on a starved host committed 2,526 with a p99 of 23 s |
 | Other requests, one run on three crowded cores | A read 0.2 ms, and 7 for 5,000 rows (19 through the Java client). A transaction 2 ms, 20 for 2,000 puts and 21 for 1,000 takes. A month's report 1.5 to 1.8 s, and all orders or their feed 3.8 s. [The newer runs](width.md#against-804cb734) had a shorter warm-up |
+
+## The hard purchase and the flash sale
+
+The hard purchase costs a quarter less CPU than in 804cb734, and holds 50 ms where that did not. Twice its rate is not shown. The flash sale meets its target for the other buyers. Both ran before [trials got their budget](back-pressure.md#a-budget-for-trials).
+
+`journal/experiments/hard-purchase/compare 9:1000`, checked, in turns with 804cb734. None refused or aborted in any run.
+
+| Run | Wait for the host, s | p50 / p90 / p99 / p99.9 ms | Acks a second | CPU ms |
+| --- | --- | --- | --- | --- |
+| Old 1 | 1.89 | 20.2 / 42.7 / 83.2 / 112.2 | 1,007 | 10.09 |
+| Old 2 | 0.69 | 12.8 / 24.2 / 51.3 / 95.4 | 999 | 9.26 |
+| Old 3 | 12.99 | 130.6 / 629.0 / 973.5 / 1,292.3 | 1,025 | 9.54 |
+| New 1 | 1.04 | 8.6 / 14.4 / 22.9 / 32.4 | 1,005 | 7.04 |
+| New 2 | 1.41 | 9.0 / 15.2 / 28.3 / 48.5 | 1,002 | 7.34 |
+| New 3 | 4.17 | 10.1 / 16.0 / 30.1 / 43.4 | 997 | 7.17 |
+
+`./fermata bench flash-sale --variant unnamed --scale 0.3 --rate 500 --warm-up 15 --loops 3 --server-cores 0-11 --driver-cores 12-15`, after each new run above (whose wait for the host covers both). Waits are p50 / p99 / longest, in ms, and include the wait to get in.
+
+| Run | The others | Others refused | The sale | Sale refused | Needless aborts |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 73 / 218 / 659 | under 0.05% | 434 / 4,188 / 4,940 | 26% | 0 |
+| 2 | 86 / 239 / 883 | 0.1% | 449 / 4,317 / 5,222 | 33% | 0 |
+| 3 | 85 / 231 / 479 | 0 | 368 / 4,096 / 4,633 | 20% | 0 |
