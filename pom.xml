@@ -5,7 +5,7 @@
 
   <groupId>dev.fermata</groupId>
   <artifactId>fermata</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Fermata</name>
   <description>A replicated tuple space with durable continuations.</description>

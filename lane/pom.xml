@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.fermata</groupId>
     <artifactId>fermata</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>fermata-lane</artifactId>

@@ -9,7 +9,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <fermata.version>0.6.0</fermata.version>
+    <fermata.version>0.7.0</fermata.version>
   </properties>
 
   <dependencies>

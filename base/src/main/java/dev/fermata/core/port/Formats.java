@@ -28,10 +28,10 @@ import java.util.Optional;
  */
 public final class Formats {
   /** The name of this build, as nodes report it. */
-  public static final String VERSION = "0.6.0";
+  public static final String VERSION = "0.7.0";
 
   /** The format that this build writes. */
-  public static final int NEWEST = 11;
+  public static final int NEWEST = 12;
 
   /**
    * The oldest format whose nodes can share a cluster with this build. From an earlier one, the

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Fermata
-  version: 0.6.0
+  version: 0.7.0
   description: |
     Any node answers any request, over HTTP/1.1 or HTTP/2. JSON bodies may have 1 MiB, and a match 1,000 fields.
 
