@@ -180,8 +180,8 @@ final class Reviewer {
       }
       case BLOCKED -> {
         run.conflictRetry.leave();
-        run.park(
-            ownJournal(), Blocked.newBuilder().addAllUntil(ruling.getBlocked().getClaimsList()));
+        var blocked = Blocked.newBuilder().addAllUntil(ruling.getBlocked().getUntilList());
+        run.park(ownJournal(), blocked.addAllClaims(ruling.getBlocked().getClaimsList()));
       }
       case RETRY -> {
         run.endReview();
