@@ -54,6 +54,7 @@ public final class Checkpoints implements HostObjects {
             interpreter.reporter().save(),
             interpreter.reservations().save(),
             interpreter.reservations().changes().save(),
+            new Pasts.Renewed(interpreter.pasts().latestRenewal),
             interpreter.saveBookkeeping());
     var code = interpreter.program().code();
     var state = interpreter.receipts().during(() -> code.save(whole, new Checkpoints(interpreter)));
@@ -79,6 +80,8 @@ public final class Checkpoints implements HostObjects {
         blank.reservations().restore(reservations);
       } else if (part instanceof ReservationChanges.Saved changes) {
         blank.reservations().changes().restore(changes);
+      } else if (part instanceof Pasts.Renewed(long latest)) {
+        blank.pasts().latestRenewal = latest;
       }
     }
     if (!(parts.getLast() instanceof Interpreter.Bookkeeping books)) {

@@ -399,6 +399,12 @@ public final class KnownCalls {
     return firstSender(_ -> true) != null || hasCancels();
   }
 
+  boolean cancelsADeed() {
+    return !abandoned.isEmpty()
+        && abandoned.stream()
+            .anyMatch(it -> it.answer == null && it.facts != null && Ledger.isDeed(it.facts));
+  }
+
   /** Whether the next drain would send no call, and cancel nothing. */
   boolean onlyStartsTimers() {
     return firstSender(it -> it.getKind() != Intent.Kind.TIMER) == null && !hasCancels();

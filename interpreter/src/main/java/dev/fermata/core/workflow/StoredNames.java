@@ -25,6 +25,7 @@ final class StoredNames {
           named("Outputs$Saved", Outputs.Saved.class),
           named("Past", Past.class),
           named("Pasts$OfChannel", Pasts.OfChannel.class),
+          named("Pasts$Renewed", Pasts.Renewed.class),
           named("Pasts$Saved", Pasts.Saved.class),
           named("Queues$Saved", Queues.Saved.class),
           named("Queues$Signal$ChildEnded", Queues.Signal.ChildEnded.class),

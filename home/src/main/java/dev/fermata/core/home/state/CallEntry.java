@@ -228,7 +228,7 @@ final class CallEntry {
     entry.label = label;
     var facts = CallFacts.newBuilder().setIdentity(call.getIdentity());
     facts.setPreceding(call.getPreceding()).setCutOff(call.getCutOff());
-    facts.setPriorFiring(call.getPriorFiring());
+    facts.setPriorFiring(call.getPriorFiring()).setSlot(call.getSlot());
 
     if (call.hasBusinessKey()) {
       facts.setBusinessKey(call.getBusinessKey());
@@ -261,6 +261,7 @@ final class CallEntry {
         .setIdentity(facts.getIdentity())
         .setPreceding(facts.getPreceding())
         .setPriorFiring(facts.getPriorFiring())
+        .setSlot(facts.getSlot())
         .setCutOff(facts.getCutOff());
     if (prepare != null) {
       stored.setPrepare(prepare);

@@ -35,6 +35,10 @@ public final class Claims {
     return all;
   }
 
+  public boolean isEmpty() {
+    return byPattern.isEmpty();
+  }
+
   public List<Claim> first(int most) {
     return byPattern.values().stream().limit(most).map(Grounded::getClaim).toList();
   }
