@@ -161,9 +161,12 @@ public interface Flow {
    * its key. A tuple that arrives later never rewinds the workflow, so an empty list does not prove
    * that a value is still unused at the commit.
    *
+   * <p>Another workflow may change or remove a tuple after the peek, so do not wait for exactly the
+   * one that was seen:
+   *
    * <pre>{@code
    * for (var found : flow.peekFirst(ORDERS.everyKey().where(Order::ref, ref), 1)) {
-   *   flow.take(ORDERS.at(found.key()).exactly(found.tuple()));
+   *   Optional<Order> order = flow.tryTake(ORDERS.at(found.key()).where(Order::ref, ref));
    * }
    * }</pre>
    */

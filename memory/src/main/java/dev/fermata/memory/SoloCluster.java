@@ -5,6 +5,7 @@ import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.shard.Shard;
 import dev.fermata.lane.Lane;
 import java.util.ArrayList;
@@ -36,13 +37,28 @@ public final class SoloCluster {
       int shards,
       UnaryOperator<Settings> change,
       Function<Loop, CallTransport> callTransport) {
+    this(seed, shards, change, callTransport, _ -> Isolation.NONE);
+  }
+
+  public SoloCluster(
+      long seed,
+      int shards,
+      UnaryOperator<Settings> change,
+      Function<Loop, CallTransport> callTransport,
+      Function<Loop, Isolation> isolation) {
     var self = MemoryNode.info(NODE);
     var settings = change.apply(Settings.of(self, List.of(), Lanes.ONE));
     scheduler = new Scheduler(seed);
     var network = new MemoryNetwork(scheduler);
     node =
         new MemoryNode(
-            scheduler, network, settings, new MemoryRecords(), this::logs, callTransport);
+            scheduler,
+            network,
+            settings,
+            new MemoryRecords(),
+            this::logs,
+            callTransport,
+            isolation);
     this.<String>done(then -> lane().admin().bootstrap(List.of(self.getPeer()), shards, 1, then));
   }
 

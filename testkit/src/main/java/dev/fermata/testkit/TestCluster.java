@@ -8,12 +8,15 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Operation;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.cluster.Settings;
 import dev.fermata.core.feed.ChangeFeed;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.program.RecordChanges;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.sandbox.Isolation;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Position;
@@ -43,6 +46,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +74,8 @@ public final class TestCluster {
   private final Function<Program, Program> mode;
   private ByteString jar;
   private final Services services = new Services();
-  private final SoloCluster cluster = new SoloCluster(SEED, SHARDS, _ -> services);
-  private final SkippedTime time = new SkippedTime(cluster);
+  private final SoloCluster cluster;
+  private final SkippedTime time;
   private final Proposals proposals = new Proposals();
 
   /** The programs by their JARs, as a real cluster would run them. */
@@ -85,7 +89,17 @@ public final class TestCluster {
   private int ids;
 
   private TestCluster(List<Class<?>> classes, Function<Program, Program> mode) {
+    this(classes, mode, UnaryOperator.identity(), _ -> Isolation.NONE);
+  }
+
+  TestCluster(
+      List<Class<?>> classes,
+      Function<Program, Program> mode,
+      UnaryOperator<Settings> settings,
+      Function<Loop, Isolation> isolation) {
     this.mode = mode;
+    cluster = new SoloCluster(SEED, SHARDS, settings, _ -> services, isolation);
+    time = new SkippedTime(cluster);
     cluster.onProposal(this::note);
     jar = load(classes);
   }

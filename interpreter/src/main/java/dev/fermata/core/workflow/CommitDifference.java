@@ -163,7 +163,8 @@ final class CommitDifference {
     var http = call.getHttp();
     var terms = new ArrayList<>(List.of(verb, call.getService() + "/" + call.getOperation()));
     terms.addAll(List.of(http.getMethod(), http.getTarget()));
-    http.getHeadersList().forEach(it -> terms.add("(%s: %s)".formatted(it.getName(), it.getValue())));
+    http.getHeadersList()
+        .forEach(it -> terms.add("(%s: %s)".formatted(it.getName(), it.getValue())));
     if (call.getBusinessKey()) {
       terms.add("under the key " + call.getIdempotencyKey());
     }

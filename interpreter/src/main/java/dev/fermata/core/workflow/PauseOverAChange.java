@@ -1,20 +1,20 @@
 package dev.fermata.core.workflow;
 
-import java.util.List;
-import dev.fermata.core.schema.journal.Event;
-import dev.fermata.core.schema.Acceptance;
 import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
+import dev.fermata.core.schema.Acceptance;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Paused;
 import dev.fermata.core.schema.Progress;
 import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.Ruling;
+import dev.fermata.core.schema.journal.Event;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +152,10 @@ final class PauseOverAChange {
     }
     return "The difference has %d characters. These are those from %d to %d:\n%s\n"
         .formatted(
-            difference.length(), from + 1, until, difference.substring(from, until).stripTrailing());
+            difference.length(),
+            from + 1,
+            until,
+            difference.substring(from, until).stripTrailing());
   }
 
   private static String causes(Collection<Rereading.Change> changes) {

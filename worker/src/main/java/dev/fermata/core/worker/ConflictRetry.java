@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Turn;
 import dev.fermata.core.schema.TurnOutcome;
+import dev.fermata.core.space.KeptTurns;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -111,8 +112,8 @@ final class ConflictRetry {
       used.keySet().retainAll(parts.stream().map(Part::getShard).toList());
       turns.keySet().removeAll(used.keySet());
       giveUpTurns();
-      if (isSlow()) {
-        turns.putAll(used); // A shard may keep it if the attempt fails, and it lapses late.
+      if (isSlow() || KeptTurns.outlastAFailureOf(contender)) {
+        turns.putAll(used); // They must still be renewed, or given up if no other attempt follows.
       }
     }
     return contender;

@@ -1,5 +1,7 @@
 package dev.fermata.core.worker;
 
+import static dev.fermata.core.port.Invariants.invariant;
+
 import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.home.state.BackupFence;
@@ -198,6 +200,8 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
 
   private void end(Ending ending, Append.Builder attempt) {
     run.supervision.ended();
-    run.append(attempt.setProgress(execution.drain()).setEnding(ending));
+    var progress = execution.drain();
+    invariant(!progress.hasReport(), "%s shows its last report before its ending holds", run.id);
+    run.append(attempt.setProgress(progress).setEnding(ending));
   }
 }

@@ -4,7 +4,6 @@ import dev.fermata.core.rpc.Callback;
 import dev.fermata.core.sandbox.ExecutionHandle;
 import dev.fermata.core.sandbox.ReviewHandle;
 import dev.fermata.core.schema.Append;
-import dev.fermata.core.schema.Blocked;
 import dev.fermata.core.schema.CallFacts;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.HomeRequest;
@@ -180,8 +179,7 @@ final class Reviewer {
       }
       case BLOCKED -> {
         run.conflictRetry.leave();
-        var blocked = Blocked.newBuilder().addAllUntil(ruling.getBlocked().getUntilList());
-        run.park(ownJournal(), blocked.addAllClaims(ruling.getBlocked().getClaimsList()));
+        run.park(ownJournal(), BlockedReplay.waitOf(ruling.getBlocked(), stale));
       }
       case RETRY -> {
         run.endReview();

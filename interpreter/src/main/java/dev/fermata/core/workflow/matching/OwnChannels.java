@@ -260,7 +260,13 @@ public final class OwnChannels {
     // A new tuple may be of no use to a filtered take, which must not keep it from waking others.
     boolean filtered = failed.getCeilingsList().stream().anyMatch(SeenCopies::hasScope);
     var taken = wants.stream().filter(it -> it.takes() && !filtered).map(Want::pattern).toList();
-    return claimsBehind(failed, wants, (_, _, _) -> 0).stream()
+    var bounds = failed.toBuilder();
+    for (var ceiling : bounds.getCeilingsBuilderList()) {
+      // A run may go on after a review with takes whose tuples are gone. Those use up no new one.
+      ceiling.setCopies(
+          ceiling.getCopies() - pageCache.lostTakes(patternOf(ceiling.build(), wants)));
+    }
+    return claimsBehind(bounds.build(), wants, (_, _, _) -> 0).stream()
         .map(claim -> claim.toBuilder().setForTake(taken.contains(claim.getPattern())))
         .map(Claim.Builder::build)
         .toList();

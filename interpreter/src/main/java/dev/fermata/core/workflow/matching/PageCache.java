@@ -410,6 +410,23 @@ public final class PageCache {
     return earliest;
   }
 
+  /** How many of the staged takes that fit this pattern are of copies that its pages lack. */
+  long lostTakes(Pattern pattern) {
+    var whole = pattern.getExceptCount() == 0 ? pattern : pattern.toBuilder().clearExcept().build();
+    var cursor = cursors.get(whole);
+    if (cursor == null || !cursor.ended || cursor.steered || staging.net.removedOf(whole) == 0) {
+      return 0;
+    }
+    var fits = Patterns.matcher(whole);
+    var lacking = new HashMap<ByteString, Long>();
+    staging.net.forEachIn(whole.getChannel(), (tuple, change) -> lacking.put(tuple, -change));
+    pattern.getExceptList().forEach(row -> lacking.remove(row.getTuple()));
+    cursor.rows.forEach(
+        row -> lacking.computeIfPresent(row.getTuple(), (_, n) -> n - row.getCount()));
+    lacking.entrySet().removeIf(it -> it.getValue() <= 0 || !fits.test(it.getKey()));
+    return lacking.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** The net change that is staged for a tuple. */
   long staged(Want want, ByteString tuple) {
     return staging.net.of(want.channel(), tuple);

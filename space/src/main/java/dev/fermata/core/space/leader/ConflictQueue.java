@@ -13,6 +13,7 @@ import dev.fermata.core.schema.Verdict;
 import dev.fermata.core.space.Bounds;
 import dev.fermata.core.space.ChannelPart;
 import dev.fermata.core.space.Hold;
+import dev.fermata.core.space.KeptTurns;
 import dev.fermata.core.space.Space;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -40,12 +41,6 @@ final class ConflictQueue {
 
   /** After this many conflicts, any contender that is overtaken gets an exclusive turn. */
   private static final int CONFLICTS_FOR_EXCLUSIVE = 2;
-
-  /**
-   * After this many conflicts, a contender keeps its turn here while it waits for one on the shard
-   * that refused it.
-   */
-  private static final int CONFLICTS_FOR_KEEPING = 4;
 
   /** How far down a queue the members of a team are looked for. */
   private static final int MAX_WAITERS_SEARCHED = 8_192;
@@ -111,7 +106,7 @@ final class ConflictQueue {
   /** One that is slow or keeps failing gets a turn of its own, so that it cannot starve. */
   private static boolean mayJoinATeam(Turn turn, List<ChannelPart> contested) {
     return turn.getTurnMillis() == 0
-        && turn.getContender().getConflicts() < CONFLICTS_FOR_KEEPING
+        && !KeptTurns.outlastAFailureOf(turn.getContender())
         && contested.size() == 1
         && contested.getFirst().takes()
         && contested.getFirst().puts();
@@ -172,7 +167,7 @@ final class ConflictQueue {
     if (queueEntry == null || queueEntry.state != QueueEntry.State.HOLDING) {
       return;
     }
-    if (committed || queueEntry.contender.getConflicts() < CONFLICTS_FOR_KEEPING) {
+    if (committed || !KeptTurns.outlastAFailureOf(queueEntry.contender)) {
       end(queueEntry);
     } else {
       giveTurn(queueEntry);
