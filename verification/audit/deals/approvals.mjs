@@ -60,6 +60,7 @@ export class Approvals {
       if (deal.end.paused) deal.pauses.push({ ...deal.end.paused, orders: (await stage.rows('orders', id)).length });
       return deal.end.paused;
     };
+    const accept = () => this.#resume(id, `accept=true&pause=${deal.end.paused.id}&`);
     const rename = async () => {
       for (const note of ['one', 'two', 'three']) await sleep(stage.dice.between(0, 30)).then(() => setPrice(FIRST, note));
     };
@@ -74,10 +75,10 @@ export class Approvals {
     else await setPrice(plan === 'too dear' ? TOO_DEAR : SECOND).then(() => dismiss(stage, id));
 
     if (await stands()) {
-      if (plan === 'changed again') await setPrice(THIRD).then(() => this.#resume(id, 'accept=true&')).then(() => stands((pause) => names(pause, THIRD)));
+      if (plan === 'changed again') await setPrice(THIRD).then(() => accept()).then(() => stands((pause) => names(pause, THIRD)));
       if (plan === 'put back') await setPrice(FIRST, 'back').then(() => this.#resume(id, ''));
       else if (PLANS[plan].end === 'cancelled' && plan !== 'shows') await stage.ask('DELETE', `/v1/workflows/${id}`);
-      else await this.#resume(id, 'accept=true&');
+      else await accept();
       if (await stands()) deal.end = await stage.ask('DELETE', `/v1/workflows/${id}`);
     }
     this.record.deals.push(deal);

@@ -101,9 +101,10 @@ export class Bookings {
    */
   async #resolveConflicts() {
     const { workload, client } = this;
-    const resolve = ({ id }) => {
+    const resolve = ({ id, paused }) => {
       const [tariff, path] = [this.#tariffs.get(id), `/v1/admin/pauses/${id}?reason=conflict`];
-      if (CHANGING_TARIFFS.includes(tariff)) return client.insist({ op: 'waive', id }, 'DELETE', `${path}&waive=true`);
+      if (!paused) return;
+      if (CHANGING_TARIFFS.includes(tariff)) return client.insist({ op: 'waive', id }, 'DELETE', `${path}&waive=true&pause=${paused.id}`);
       if (tariff === RETURNING_TARIFF) return client.insist({ op: 'resume', id }, 'DELETE', path);
     };
     while (!workload.isStopped || workload.unfinished.size > 0) {

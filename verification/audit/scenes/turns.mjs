@@ -87,7 +87,8 @@ async function earlyTimer(stage, id, mode) {
   assertOwes(await endOf(stage, id), 'pay b');
   assert.ok(waited >= 4000, `W4: a new item's sleep of 4 s ended after ${Math.round(waited)} ms`);
   assert.ok(callsOf(stage, id, 'pay a').length === 0, 'C14: the new item was paid while the old one was owed');
-  await fermata('resume', id, '--waive', '--cluster', stage.present()[0].http);
+  const { paused } = await stage.ask('GET', `/v1/workflows/${id}`);
+  await fermata('resume', id, '--waive', '--pause', paused.id, '--cluster', stage.present()[0].http);
   assert.equal((await endOf(stage, id)).state, 'committed');
   assert.ok(callsOf(stage, id, 'pay a').length === 1, 'C14: after the waiver, the new item was not paid once');
   assert.ok(callsOf(stage, id, 'pay b').length === 1, 'C5: the old item was paid again');

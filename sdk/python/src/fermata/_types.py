@@ -7,6 +7,7 @@ Object = dict[str, Any]
 
 
 class Paused(TypedDict):
+    id: str
     reason: str
     detail: str
 

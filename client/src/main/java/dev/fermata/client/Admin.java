@@ -191,28 +191,38 @@ public final class Admin {
 
   /**
    * Resumes a workflow that is paused as {@code conflict}, and lets it go on without the missing
-   * calls that its status names. It leaves any other workflow alone.
+   * calls that its status names. It leaves the workflow alone unless it is still in that pause.
+   *
+   * @param pause the {@link Status.Paused#id} of the status that was read
    */
-  public Status waive(String id) {
-    return waive(id, List.of());
+  public Status waive(String id, String pause) {
+    return waive(id, pause, List.of());
   }
 
   /** The same, but only if the workflow has all these labels. */
-  public Status waive(String id, List<Label> labels) {
-    return changePause("DELETE", id, new Condition("conflict", labels).query("waive=true"));
+  public Status waive(String id, String pause, List<Label> labels) {
+    return decide(id, pause, labels, "waive=true");
   }
 
   /**
    * Resumes a workflow that is paused since a changed value would reach its commit after a reply,
-   * and lets it commit with the values that its status names. It leaves any other workflow alone.
+   * and lets it commit with the values that its status names. It leaves the workflow alone unless
+   * it is still in that pause.
+   *
+   * @param pause the {@link Status.Paused#id} of the status that was read
    */
-  public Status accept(String id) {
-    return accept(id, List.of());
+  public Status accept(String id, String pause) {
+    return accept(id, pause, List.of());
   }
 
   /** The same, but only if the workflow has all these labels. */
-  public Status accept(String id, List<Label> labels) {
-    return changePause("DELETE", id, new Condition("conflict", labels).query("accept=true"));
+  public Status accept(String id, String pause, List<Label> labels) {
+    return decide(id, pause, labels, "accept=true");
+  }
+
+  private Status decide(String id, String pause, List<Label> labels, String decision) {
+    var condition = new Condition("conflict", labels);
+    return changePause("DELETE", id, condition.query(decision, "pause=" + encode(pause)));
   }
 
   /**

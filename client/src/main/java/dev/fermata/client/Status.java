@@ -63,8 +63,9 @@ public record Status(
    *
    * @param reason a word for programs
    * @param detail a sentence for people
+   * @param id names this one pause, for {@link Admin#accept} and {@link Admin#waive}
    */
-  public record Paused(String reason, String detail) {}
+  public record Paused(String reason, String detail, String id) {}
 
   /**
    * The calls that follow from its end, and have not been delivered.

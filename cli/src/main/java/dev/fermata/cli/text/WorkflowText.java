@@ -83,6 +83,10 @@ public final class WorkflowText {
     if (workflow.has("paused")) {
       facts.addLines("paused", workflow.at("/paused/detail").asText());
       facts.add("", "It waits for 'fermata migrate', 'fermata resume' or 'fermata cancel'.");
+      if (workflow.at("/paused/reason").asText().equals("conflict")) {
+        var pause = workflow.at("/paused/id").asText();
+        facts.add("", "To accept or waive this pause, add --pause " + pause);
+      }
       if (workflow.path("calls").findValuesAsText("state").contains("used-up")) {
         facts.add("", "'fermata retry' sends a call again that has used up its attempts.");
       }

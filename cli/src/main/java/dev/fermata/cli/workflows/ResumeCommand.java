@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,13 +25,15 @@ import picocli.CommandLine.Spec;
           + " there is paused again. To give it a fix, use 'fermata migrate'.",
       "One that is paused as restored, key-expired, already-sent or id-taken may then repeat a call with side effects. So --all"
           + " leaves those out, unless that is the --reason.",
-      "It fails if one that was named has ended."
+      "--waive and --accept hold for one pause. For a named workflow, that is the one which --pause names."
+          + " With --all, it is whichever pause each workflow is in when it is listed.",
+      "It fails if one that was named has ended, or is not in that pause."
     },
     footer = {
       "%nExamples:",
       "  fermata resume po-17",
-      "  fermata resume po-18 --waive",
-      "  fermata resume po-19 --accept",
+      "  fermata resume po-18 --waive --pause 9f2c41d07be3",
+      "  fermata resume po-19 --accept --pause 07a1c9e45d12",
       "  fermata resume --all --reason runaway"
     })
 public final class ResumeCommand implements Callable<Integer> {
@@ -61,6 +64,13 @@ public final class ResumeCommand implements Callable<Integer> {
               + " that the pause names. The replies that they have had then count for those values.")
   private boolean accept;
 
+  @Option(
+      names = "--pause",
+      paramLabel = "PAUSE",
+      description =
+          "With --waive or --accept: the pause that you have read, as 'fermata show' names it.")
+  private @Nullable String pause;
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Mixin private ClusterUrls cluster = new ClusterUrls();
@@ -73,10 +83,7 @@ public final class ResumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (waive && accept) {
-      throw new ParameterException(
-          spec.commandLine(), "Give either --waive or --accept, but not both.");
-    }
+    requireOneDecisionAboutOnePause();
     try (var client = cluster.connect()) {
       selection
           .chosen(client, true)
@@ -85,7 +92,22 @@ public final class ResumeCommand implements Callable<Integer> {
           .forEachOrdered(this::count);
       output.print(new Report(resumed, ended, notPaused, leftPaused), _ -> text());
       selection.requireComplete();
-      return ended == 0 || selection.isBulk() ? 0 : 1;
+      return selection.isBulk() || (pause == null ? ended == 0 : resumed > 0) ? 0 : 1;
+    }
+  }
+
+  private void requireOneDecisionAboutOnePause() {
+    if (waive && accept) {
+      throw new ParameterException(
+          spec.commandLine(), "Give either --waive or --accept, but not both.");
+    } else if (pause != null && !((waive || accept) && selection.namesOne())) {
+      throw new ParameterException(
+          spec.commandLine(), "--pause needs --waive or --accept, and exactly one workflow.");
+    } else if (pause == null && (waive || accept) && !selection.isBulk()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "Read the pause with 'fermata show', and give its id with --pause. The workflow may have"
+              + " been paused anew, over other values.");
     }
   }
 
@@ -103,10 +125,11 @@ public final class ResumeCommand implements Callable<Integer> {
   }
 
   private Status resume(Client client, Selection.Chosen chosen) {
+    var meant = pause == null ? chosen.pause() : pause;
     if (waive) {
-      return client.admin().waive(chosen.id(), chosen.labels());
+      return client.admin().waive(chosen.id(), meant, chosen.labels());
     } else if (accept) {
-      return client.admin().accept(chosen.id(), chosen.labels());
+      return client.admin().accept(chosen.id(), meant, chosen.labels());
     }
     return client.admin().resume(chosen.id(), chosen.condition());
   }
@@ -134,8 +157,10 @@ public final class ResumeCommand implements Callable<Integer> {
     }
     var advice =
         accept
-            ? "Those have nothing to accept. See their status."
-            : waive ? "Leave out --waive for those." : "Name them, or that --reason.";
+            ? "Those are in another pause, or have nothing to accept. See their status."
+            : waive
+                ? "Those are in another pause, or have nothing to waive. See their status."
+                : "Name them, or that --reason.";
     leftPaused.forEach(
         (reason, count) ->
             text.append(" %,d left paused as %s. %s".formatted(count, reason, advice)));

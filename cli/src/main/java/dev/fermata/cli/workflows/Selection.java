@@ -18,8 +18,9 @@ final class Selection {
   /**
    * @param pausedAs the reason of the pause for which it was chosen, if it was. The workflow may
    *     have moved on since the list was read, so a command passes this on as its condition
+   * @param pause the id of the pause in which it was listed, or empty
    */
-  record Chosen(String id, @Nullable String pausedAs, List<Label> labels) {
+  record Chosen(String id, @Nullable String pausedAs, String pause, List<Label> labels) {
     Condition condition() {
       return new Condition(pausedAs, labels);
     }
@@ -73,6 +74,10 @@ final class Selection {
     return bulk != null;
   }
 
+  boolean namesOne() {
+    return ids.size() == 1;
+  }
+
   /** The ids that were given, or else those that match, fetched a page at a time. */
   Stream<String> ids(Client client, boolean onlyPaused) {
     return chosen(client, onlyPaused).map(Chosen::id);
@@ -90,7 +95,7 @@ final class Selection {
   /** Like {@link #ids}, with the pause for which each was chosen. */
   Stream<Chosen> chosen(Client client, boolean onlyPaused) {
     if (bulk == null) {
-      return ids.stream().distinct().map(id -> new Chosen(id, null, labels()));
+      return ids.stream().distinct().map(id -> new Chosen(id, null, "", labels()));
     }
     if (!bulk.all && bulk.labels.isEmpty()) {
       throw new IllegalArgumentException("Add --all, to say that all which match are meant.");
@@ -118,6 +123,7 @@ final class Selection {
                 new Chosen(
                     status.path("id").asText(),
                     byPause ? status.at("/paused/reason").asText() : null,
+                    status.at("/paused/id").asText(),
                     labels()));
   }
 

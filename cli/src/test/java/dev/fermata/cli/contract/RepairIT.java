@@ -117,15 +117,21 @@ class RepairIT {
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
     // The answer was posted, so it is a reply, and the changed invoices are the first conflict.
     assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "A reply has come");
-    assertThat(run("resume", "batch", "--accept").succeeds()).contains("nothing to accept");
-    run("resume", "batch", "--waive").succeeds();
+    var first = pauseOf("batch");
+    assertThat(run("resume", "batch", "--accept", "--pause", first).fails())
+        .contains("nothing to accept");
+    run("resume", "batch", "--waive", "--pause", first).succeeds();
     Await.require(
         "the conflict", () -> status("batch").path("paused").toString().contains("leaves out"));
     assertThat(run("show", "batch").succeeds()).contains("invoices/batch", "leaves out", "--waive");
+    assertThat(run("resume", "batch", "--waive", "--pause", first).fails())
+        .contains("another pause");
+    var second = pauseOf("batch");
 
     run("resume", "--all", "--type", "payments").succeeds();
     Await.require("the pause", () -> rig.http.get("/v1/workflows/batch").is(200).has("paused"));
     rig.http.delete("/v1/admin/pauses/batch?waive=yes").is(400);
+    assertThat(pauseOf("batch")).as("a new pause with the same text").isNotEqualTo(second);
     assertThat(rig.services.calls("batch")).hasSize(1);
 
     run("resume", "--all", "--type", "payments", "--waive").succeeds();
@@ -149,14 +155,36 @@ class RepairIT {
         .is(200);
     run("answer", "single", "{\"number\": 0}").succeeds();
     Await.require("the pause", () -> status("single").has("paused"));
+    var seen = pauseOf("single");
     assertThat(run("show", "single").succeeds())
-        .contains("Payments.java:", "900", "901", "--accept");
+        .contains("Payments.java:", "900", "901", "--accept", "--pause " + seen);
     rig.http.delete("/v1/admin/pauses/single?accept=true&waive=true").is(400);
+    rig.http.delete("/v1/admin/pauses/single?accept=true").is(400);
+    rig.http.delete("/v1/admin/pauses/single?waive=true&pause=").is(400);
+    assertThat(run("resume", "single", "--accept").exitCode()).isEqualTo(2);
 
-    assertThat(run("resume", "single", "--accept").succeeds()).contains("Resumed 1.");
+    // Another operator has it paused anew, before the first one confirms what they have read.
+    rig.http
+        .put(
+            "/v1/transactions/dearest",
+            "{'take': [{%s}], 'put': [{%s, 'tuple': {'number': 90000}}]}".formatted(place, place))
+        .is(200);
+    run("resume", "single").succeeds();
+    Await.require("the pause", () -> status("single").path("paused").toString().contains("90000"));
+    var next = pauseOf("single");
+    assertThat(run("resume", "single", "--accept", "--pause", seen).fails())
+        .contains("another pause");
+    assertThat(pauseOf("single")).isEqualTo(next);
 
-    assertThat(rig.http.ending("single").path("result").asInt()).isEqualTo(901);
+    assertThat(run("resume", "single", "--accept", "--pause", next).succeeds())
+        .contains("Resumed 1.");
+
+    assertThat(rig.http.ending("single").path("result").asInt()).isEqualTo(90_000);
     assertThat(rig.services.calls("single")).hasSize(1);
+  }
+
+  private String pauseOf(String id) {
+    return status(id).at("/paused/id").asText();
   }
 
   @Test

@@ -273,7 +273,7 @@ class OldReleasesIT {
     assertThat(status.paused()).as("%s", status).isNotNull();
     assertThat(status.paused().reason()).isEqualTo("conflict");
     assertThat(status.paused().detail()).contains(why);
-    client.admin().waive(id);
+    client.admin().waive(id, status.paused().id());
   }
 
   /** It keeps the answer that woke it, and goes on under code that makes the old bytes. */

@@ -14,13 +14,14 @@ class WorkflowTextTest {
   @Test
   void onlyAPausedWorkflowIsShownAsPaused() {
     assertThat(WorkflowText.outcome(status("committed", null))).isEqualTo("w: committed\n");
-    assertThat(WorkflowText.outcome(status("running", new Status.Paused("operator", "By hand."))))
+    assertThat(
+            WorkflowText.outcome(status("running", new Status.Paused("operator", "By hand.", "1"))))
         .isEqualTo("w: running, paused (operator)\n");
   }
 
   @Test
   void aPausesDetailKeepsItsLines() {
-    var paused = new Status.Paused("conflict", "It owes a deed.\n- A cure.");
+    var paused = new Status.Paused("conflict", "It owes a deed.\n- A cure.", "2");
 
     assertThat(WorkflowText.inspection(status("running", paused)))
         .contains("\npaused  It owes a deed.\n        - A cure.\n");

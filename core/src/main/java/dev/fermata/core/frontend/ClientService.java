@@ -281,13 +281,7 @@ public final class ClientService {
 
   /** Answers with the status that the workflow has afterwards. */
   public void intervene(Intervention asked, Consumer<Outcome<Status>> then) {
-    begin(
-        asked.id,
-        timings.timeoutMillis,
-        then,
-        request ->
-            request.ask(
-                asked.request, it -> statuses.onStatus(request, asked.id, it, request::done)));
+    begin(asked.id, timings.timeoutMillis, then, request -> statuses.intervene(request, asked));
   }
 
   /** Records a service's answer to a call. A status of 2xx makes it a value. */

@@ -1,5 +1,6 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.home.tables.PauseIds;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.Label;
 import dev.fermata.core.schema.PauseWorkflow;
@@ -73,6 +74,15 @@ public final class Intervention {
    */
   public Intervention ifPausedAs(String reason) {
     request.setIfPausedAs(reason);
+    return this;
+  }
+
+  /**
+   * Leaves the workflow alone unless it is in the pause of this {@linkplain PauseIds id}. An empty
+   * one is no condition.
+   */
+  public Intervention ifInPause(String pause) {
+    request.setIfInPause(pause);
     return this;
   }
 

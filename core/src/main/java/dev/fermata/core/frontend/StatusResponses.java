@@ -1,5 +1,7 @@
 package dev.fermata.core.frontend;
 
+import dev.fermata.core.home.tables.PauseIds;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.Outcome.Why;
 import dev.fermata.core.rpc.Router;
@@ -12,6 +14,31 @@ import java.util.function.Consumer;
 
 /** Turns a home's response about a workflow into its status, or into the client's refusal. */
 record StatusResponses(Router router, Party party) {
+  private static final int FIRST_FORMAT_WITH_PAUSE_IDS = 12;
+
+  /**
+   * A home of an earlier release would ignore the id of a pause, so that is compared here first.
+   */
+  void intervene(ClientRequest<Status> request, Intervention asked) {
+    Runnable send =
+        () -> request.ask(asked.request, it -> onStatus(request, asked.id, it, request::done));
+    var pause = asked.request.getIfInPause();
+    if (pause.isEmpty() || Formats.isOn(FIRST_FORMAT_WITH_PAUSE_IDS, router.view())) {
+      send.run();
+      return;
+    }
+    Consumer<Status> sendIfMeant =
+        status -> {
+          if (pause.equals(PauseIds.of(status))) {
+            send.run();
+          } else {
+            request.done(status.toBuilder().setTookEffect(false).build());
+          }
+        };
+    request.ask(
+        ClientService.await(asked.id, 0), it -> onStatus(request, asked.id, it, sendIfMeant));
+  }
+
   void onStatus(
       ClientRequest<Status> clientRequest,
       String id,

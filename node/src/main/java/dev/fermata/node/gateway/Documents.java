@@ -8,6 +8,7 @@ import dev.fermata.core.cluster.ClusterMap;
 import dev.fermata.core.cluster.ClusterOverview;
 import dev.fermata.core.cluster.SetupWarnings;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.home.tables.PauseIds;
 import dev.fermata.core.home.tables.Starvation;
 import dev.fermata.core.program.LocalDeploys;
 import dev.fermata.core.rpc.Groups;
@@ -109,7 +110,7 @@ final class Documents {
     }
     writeIfAny(json, "type", Namespace.localName(status.getType()));
     writeIfAny(json, "detail", ending.getDetail());
-    writeIfAny(json, "warning", status.getWarning());
+    writeIfAny(json, "warning", (status.getWaitsBecause() + "\n" + status.getWarning()).strip());
     if (status.hasReport()) {
       writeReport(json, status.getReport());
     }
@@ -147,6 +148,7 @@ final class Documents {
     }
     if (status.hasPaused()) {
       json.writeObjectFieldStart("paused");
+      json.writeStringField("id", PauseIds.of(status));
       json.writeStringField("reason", status.getPaused().getReason());
       json.writeStringField("detail", status.getPaused().getDetail());
       if (!status.getPaused().getAcceptance().isEmpty()) {

@@ -43,17 +43,22 @@ record RepairRoutes(InspectionExecutor inspectionExecutor, Supplier<Guard> guard
 
   private void resume(Exchange exchange, Stamp stamp) {
     var reason = Parameters.pauseReason(exchange.parameter("reason"));
-    var labels = exchange.labelsBeside("stamp", "reason", "waive", "accept");
-
+    var labels = exchange.labelsBeside("stamp", "reason", "pause", "waive", "accept");
+    var pause = Objects.requireNonNullElse(exchange.parameter("pause"), "");
     boolean waive = Parameters.flag("waive", exchange.parameter("waive"));
     boolean accept = Parameters.flag("accept", exchange.parameter("accept"));
     if (waive && accept) {
       throw new IllegalArgumentException("Give either waive or accept, but not both.");
+    } else if (pause.isEmpty() && (waive || accept || exchange.parameter("pause") != null)) {
+      throw new IllegalArgumentException(
+          "Name the pause that you have read with ?pause=, the 'paused.id' of its status.");
     }
     Function<String, Intervention> resume =
         accept ? Intervention::accept : waive ? Intervention::waive : Intervention::resume;
     intervene(
-        exchange, id -> resume.apply(id).ifPausedAs(reason).ifLabelled(labels).stamped(stamp));
+        exchange,
+        id ->
+            resume.apply(id).ifPausedAs(reason).ifInPause(pause).ifLabelled(labels).stamped(stamp));
   }
 
   private void retry(Exchange exchange, Stamp stamp) {

@@ -969,6 +969,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Stamp'
         - $ref: '#/components/parameters/PauseReason'
+        - name: pause
+          in: query
+          description: The `paused.id` of the status that was read. A workflow that is in any other pause is left alone, and `tookEffect` is then false. It is required with waive or accept.
+          schema: { type: string }
         - name: waive
           in: query
           description: A workflow that is paused as conflict goes on without the calls of earlier runs that it leaves out. If a match has changed since a reply, it runs again from that match, without the messages that have come since. Otherwise it meets the same conflict again.
@@ -1561,8 +1565,9 @@ components:
         paused:
           description: Only while a running workflow is set aside until a person acts.
           type: object
-          required: [reason, detail]
+          required: [id, reason, detail]
           properties:
+            id: { type: string, description: Names this one pause. An acceptance or a waiver must give it. }
             reason: { type: string }
             detail: { type: string }
             acceptable:
@@ -1607,7 +1612,7 @@ components:
             tuple: { type: string }
             problem: { type: string }
         program: { type: string, description: 'The SHA-256 of its JAR: in inspections, and in lists while it runs.' }
-        warning: { type: string, description: Why a checkpoint could not be taken. }
+        warning: { type: string, description: 'Why a checkpoint could not be taken, or which tuple it waits for after it has lost one.' }
         afterCommit:
           description: Present while some of its after-commit calls are not delivered.
           type: object

@@ -23,15 +23,18 @@ export function repairs(id, refresh, tell) {
       && tell(`It was resumed at ${new Date().toLocaleTimeString()}, and was paused again as ${paused.reason}.`), () => {});
   }
 
+  /** The question quotes the pause and the request names it, since the workflow may have moved on meanwhile. */
+  const decide = (paused, decision, question) => agreed(`${question}\n\n${paused.detail.split('\n- ')[0]}`)
+    && act(change('DELETE', path('admin/pauses', { pause: paused.id, reason: 'conflict', [decision]: true })),
+      ({ tookEffect }) => (tookEffect ? watchResumed() : `Nothing was done: ${id} is no longer in the pause that you have read.`));
+
   return {
     cancel: () => agreed(`Cancel ${id}? Nothing that it has staged will take effect.`)
       && act(ask('DELETE', path('workflows')), ({ state, reason }) => reason !== 'cancelled' && `Too late: ${id} had ${state} already.`),
     pause: () => act(change('PUT', path('admin/pauses')), ({ paused }) => !paused && `Too late: ${id} has ended or is committing.`),
     resume: ({ reason }) => act(change('DELETE', path('admin/pauses', { reason })).then(watchResumed)),
-    accept: () => agreed(`Let ${id} commit with the changed values? The replies that it has had then count for those.`)
-      && act(change('DELETE', path('admin/pauses', { reason: 'conflict', accept: true }))),
-    waive: () => agreed(`Let ${id} go on as its pause describes for a waiver? The calls that it has sent are not undone, so sort those out with their services.`)
-      && act(change('DELETE', path('admin/pauses', { reason: 'conflict', waive: true }))),
+    accept: (paused) => decide(paused, 'accept', `Let ${id} commit with the changed values? The replies that it has had then count for those.`),
+    waive: (paused) => decide(paused, 'waive', `Let ${id} go on as its pause describes for a waiver? The calls that it has sent are not undone, so sort those out with their services.`),
     retry: ({ service, operation, key }) => agreed(`Send ${service}/${operation} again under its key? What followed its failure is run again.`)
       && act(change('POST', path('admin/retries', { call: key }))),
     migrate: () => agreed(`Move ${id} to the latest deploy, if that follows its journal?`)

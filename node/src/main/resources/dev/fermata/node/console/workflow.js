@@ -61,8 +61,8 @@ function summary(workflow, repair) {
       workflow.state === 'running' && div('controls',
         button('plain', 'Migrate', repair.migrate),
         paused ? button('plain', 'Resume', () => repair.resume(paused)) : button('plain', 'Pause', repair.pause),
-        paused?.acceptable && button('danger', 'Accept', repair.accept),
-        paused?.reason === 'conflict' && button('danger', 'Waive', repair.waive),
+        paused?.acceptable && button('danger', 'Accept', () => repair.accept(paused)),
+        paused?.reason === 'conflict' && button('danger', 'Waive', () => repair.waive(paused)),
         button('danger', 'Cancel', repair.cancel))),
     labelLinks(workflow.labels, workflow.state),
     h('dl', {}, Object.entries(facts).filter(([, value]) => value != null)

@@ -274,6 +274,7 @@ public final class HomeLeader implements Home.Listener {
                   .setSendsOnlyNamed(true)
                   .setWaive(request.getWaive())
                   .setAccept(request.getAccept())
+                  .setIfInPause(request.getIfInPause())
                   .build(),
               reply);
       case MIGRATE -> homeLog.propose(command.setMigrate(request.getMigrate()).build(), reply);

@@ -17,6 +17,7 @@ import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.home.tables.AnnouncedChildren.Announcement;
 import dev.fermata.core.home.tables.ClaimRecords;
+import dev.fermata.core.home.tables.PauseIds;
 import dev.fermata.core.home.tables.Phase;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.schema.AnnounceChildren;
@@ -535,6 +536,7 @@ public final class Home {
     var reason = command.getIfPausedAs();
     var status = workflow.status();
     return (reason.isEmpty() || reason.equals(status.getPaused().getReason()))
+        && (command.getIfInPause().isEmpty() || command.getIfInPause().equals(PauseIds.of(status)))
         && Labels.haveAll(status.getReport().getLabelsList(), command.getIfLabelledList());
   }
 
