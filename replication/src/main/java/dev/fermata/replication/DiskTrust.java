@@ -23,6 +23,7 @@ final class DiskTrust {
   private final Host host;
   private final int group;
   private final DurableLog log;
+  private final DiskProof proof;
   private final Supplier<Guard> guard;
   private final List<String> initialMembers;
   private String damage;
@@ -35,12 +36,14 @@ final class DiskTrust {
       Host host,
       int group,
       DurableLog log,
+      DiskProof proof,
       Supplier<Guard> guard,
       List<String> initialMembers,
       String damage) {
     this.host = host;
     this.group = group;
     this.log = log;
+    this.proof = proof;
     this.guard = guard;
     this.damage = damage;
     this.initialMembers = initialMembers;
@@ -114,7 +117,7 @@ final class DiskTrust {
     }
     awaitsStore = hasToken && !storeIsGone;
     if (!awaitsStore) {
-      log.prove();
+      proof.prove(DiskProof.Evidence.OPERATOR);
     }
   }
 

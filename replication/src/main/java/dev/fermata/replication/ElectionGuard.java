@@ -147,7 +147,7 @@ final class ElectionGuard {
         || (!engine.isVoter() && host.enforces(Rule.ONLY_VOTERS_STAND))) {
       return;
     }
-    var candidacy = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm());
+    var candidacy = log.end().toBuilder();
     if (predatesTombstone(candidacy.build())) {
       return;
     }
@@ -322,14 +322,17 @@ final class ElectionGuard {
   void answer(String candidate, Envelope request, RaftMessage answer) {
     var envelope = guard.envelopes.answer(request, answer.getTerm()).setFences(log.fences());
 
-    if (yielding && log.isProven()) {
+    Candidacy candidacy =
+        request.hasVoteRequest() ? request.getVoteRequest() : request.getPreVoteRequest();
+    if (log.isProven() && (yielding || !guard.owner.proof().countsFor(candidacy))) {
       envelope.setStanding(Standing.UNPROVEN);
     }
+    var verdict = Vote.newBuilder().setAwaitsLastMove(guard.owner.proof().awaitsTheLastMove());
     if (answer instanceof VoteResponse vote) {
       votedForStart = vote.isGranted() ? request.getStart() : votedForStart;
-      envelope.setVote(Vote.newBuilder().setGranted(vote.isGranted()));
+      envelope.setVote(verdict.setGranted(vote.isGranted()));
     } else {
-      envelope.setPreVote(Vote.newBuilder().setGranted(((PreVoteResponse) answer).isGranted()));
+      envelope.setPreVote(verdict.setGranted(((PreVoteResponse) answer).isGranted()));
     }
     guard.envelopes.sendWhenDurable(candidate, envelope);
   }
@@ -418,9 +421,13 @@ final class ElectionGuard {
         .count();
   }
 
+  private boolean isProvenForItself() {
+    return guard.owner.proof().countsFor(log.end());
+  }
+
   private boolean votedAsProven(String member) {
     Envelope vote = granted.getOrDefault(member, grantingNonVoters.get(member));
-    return vote == null ? log.isProven() : vote.getStanding() == Standing.PROVEN;
+    return vote == null ? isProvenForItself() : vote.getStanding() == Standing.PROVEN;
   }
 
   /** A learner is promoted only once it is proven, and its admission leaves a fence. */
@@ -449,17 +456,26 @@ final class ElectionGuard {
     return !host.enforces(Rule.UNPROVEN_VOTES_NEED_UNANIMITY)
         || (hasMajority()
             && guard.quorums.storedByNamedPair(voter -> hasGranted(voter) ? 1 : 0) > 0
-            && guard.quorums.areWitnesses(provenVoters(binding)));
+            && guard.quorums.areWitnesses(provenVoters(binding))
+            && !provenVoters(binding).stream().allMatch(this::awaitsTheLastMove));
   }
 
-  private boolean hasMajority() {
+  /** Witnesses that have all just restarted could be former members. A proxy has asked already. */
+  private boolean awaitsTheLastMove(String witness) {
+    Envelope vote = granted.get(witness);
+    return vote == null
+        ? witness.equals(host.self) && guard.owner.proof().awaitsTheLastMove()
+        : vote.getVote().getAwaitsLastMove() || vote.getPreVote().getAwaitsLastMove();
+  }
+
+  boolean hasMajority() {
     return granted.size() + 1 >= engine.majority();
   }
 
   /** Those that have granted the request while proven, themselves or by proxy. */
   private Set<String> provenVoters(boolean binding) {
     var proven = new LinkedHashSet<String>();
-    if (log.isProven()) {
+    if (isProvenForItself()) {
       proven.add(host.self);
     }
     granted.keySet().stream().filter(this::votedAsProven).forEach(proven::add);
@@ -472,10 +488,9 @@ final class ElectionGuard {
 
   /** A pre-vote ignores the term, or a candidate that is behind the proxy's would never pass it. */
   private boolean grants(Proxy proxy, boolean binding) {
-    var own = Candidacy.newBuilder().setLast(log.last()).setLastTerm(log.lastTerm()).build();
     return guard.stopTokens.stored.counts(proxy)
         && (!binding || proxy.getTerm() < log.term())
-        && !(LogEnds.isBehind(own, proxy.getLastTerm(), proxy.getLast())
+        && !(LogEnds.isBehind(log.end(), proxy.getLastTerm(), proxy.getLast())
             && host.enforces(Rule.PROXY_COMPARES_LOGS));
   }
 
@@ -526,7 +541,8 @@ final class ElectionGuard {
     var heard = engine.voters().stream().filter(voter -> !isSilent(voter)).toList();
     long proven =
         heard.stream()
-            .filter(voter -> voter.equals(host.self) ? log.isProven() : !inDoubt.contains(voter))
+            .filter(
+                voter -> voter.equals(host.self) ? isProvenForItself() : !inDoubt.contains(voter))
             .count();
     return heard.size() >= engine.majority() && proven < engine.majority();
   }

@@ -82,6 +82,8 @@ final class Guard implements Engine.Listener {
 
     Filling filling();
 
+    DiskProof proof();
+
     DiskTrust trust();
 
     /** The current leadership, if any. Ask here, since a replaced guard still has its old one. */
@@ -164,7 +166,7 @@ final class Guard implements Engine.Listener {
       log.testDisk();
     }
     if (envelope.hasAdmit()) {
-      incarnations.onAdmit(envelope.getAdmit());
+      incarnations.onAdmit(envelope.getAdmit(), owner.proof());
     }
     handling = envelope;
     int term = envelope.getTerm();
@@ -218,6 +220,7 @@ final class Guard implements Engine.Listener {
       engine.tick();
     }
     hasCaughtUp &= engine.leader() != null;
+    storeHasAnswered |= owner.proof().tick();
     elections.tick(lastMove.tick() || storeHasAnswered);
     Leadership leading = leadership();
     if (leading != null) {
@@ -252,9 +255,7 @@ final class Guard implements Engine.Listener {
 
   @Override
   public void onElected() {
-    if (!log.isProven()) {
-      log.prove();
-    }
+    owner.proof().prove(DiskProof.Evidence.ELECTION);
     toldNonVoter = false;
     hasCaughtUp = true;
     leadership = new Leadership(this);

@@ -117,14 +117,14 @@ final class Incarnations {
   }
 
   /** Carries out the step of this replica's admission that the leader has sent. */
-  void onAdmit(Admit admit) {
+  void onAdmit(Admit admit, DiskProof proof) {
     if (admit.getStart() != post.start || log.isProven()) {
       return;
     }
     if (admit.getIncarnation() > log.incarnation()) {
       log.setIncarnation(admit.getIncarnation());
     } else if (admit.getProven() && admit.getIncarnation() == log.incarnation()) {
-      log.prove();
+      proof.prove(DiskProof.Evidence.ADMISSION);
     }
   }
 

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * that have left could otherwise return on old disks, and be unanimous among themselves.
  *
  * <p>Invariant: a move ends only once the store has it, and a unanimous vote elects no candidate
- * whose log ends before that. The model is journal/experiments/model/moves.py.
+ * whose log ends before that. {@link DiskProof} keeps the same rule for proven votes. The model is
+ * journal/experiments/model/moves.py.
  */
 final class LastMove {
   private static final Logger LOG = LoggerFactory.getLogger(LastMove.class);
@@ -151,8 +152,7 @@ final class LastMove {
   }
 
   boolean isAheadOfTheLog() {
-    var own = Candidacy.newBuilder().setLast(guard.log.last()).setLastTerm(guard.log.lastTerm());
-    return LogEnds.isBehind(own.build(), recorded.getLastTerm(), recorded.getLast());
+    return LogEnds.isBehind(guard.log.end(), recorded.getLastTerm(), recorded.getLast());
   }
 
   /** Why the store did not answer when it was last asked; empty if it did. */

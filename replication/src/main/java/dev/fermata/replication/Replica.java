@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One running replica of a group. It connects the {@link Guard} to the {@link LocalState}, and
- * tells the state machine when it leads. {@link CopyIntake} fetches copies of the state, and {@link
- * DiskTrust} judges the disk where no leader can.
+ * tells the state machine when it leads. {@link CopyIntake} fetches copies of the state, {@link
+ * DiskProof} proves the disk, and {@link DiskTrust} judges the disk where no leader can.
  *
  * <p>Invariants: the machine leads only while this replica does, on a readable state that has every
  * entry of earlier terms. While the replica is stopped, its guard gets no message and no tick, so
@@ -47,6 +47,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
    */
   private static final int TIMEOUTS_UNTIL_CAMPAIGN_WITHOUT_STATE = 5;
 
+  private final DiskProof proof;
   private final DiskTrust trust;
   private final Host host;
   private final int group;
@@ -95,12 +96,13 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
         new LocalState<>(
             host, group, recovery, applier, appliers, () -> stopped, this::resume, this::onDurable);
     log = state.log;
+    proof = new DiskProof(host, group, log, recovery.bootstraps());
     log.watchIncarnations(watcher);
     repair = state.repair;
     sender = new CopySender(host, group, log::fences);
     keptDiffs = new KeptDiffs(host, group);
     copies = new CopyIntake(host, group, state, this::install);
-    trust = new DiskTrust(host, group, log, this::guard, initialMembers, recovery.damage());
+    trust = new DiskTrust(host, group, log, proof, this::guard, initialMembers, recovery.damage());
     guard = new Guard(host, group, log, this);
     trust.onOpened();
     if (recovery.bootstraps() && !guard.engine.voters().getFirst().equals(host.self)) {
@@ -357,6 +359,7 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     if (!stopped) {
       if (guard.hasCaughtUp) {
         state.onLogCaughtUp();
+        proof.onCaughtUp();
       }
       state.work(leadership != null, leader() != null);
     }
@@ -505,6 +508,11 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
   @Override
   public boolean isCongested() {
     return state.isCongested();
+  }
+
+  @Override
+  public DiskProof proof() {
+    return proof;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fermata.replication;
 
+import dev.fermata.replication.DiskProof.Evidence;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
@@ -75,7 +76,9 @@ final class StopTokens {
 
   void tick() {
     if (confirmation != null && stop == null) {
-      onStoreConfirmed(confirmation);
+      if (isTrusted() || !guard.owner.proof().awaitsTheLastMove()) {
+        onStoreConfirmed(confirmation);
+      }
       return;
     }
     if (host.now() - sentAt < host.timings.raft().resendMillis) {
@@ -151,7 +154,7 @@ final class StopTokens {
             : "confirms that this is the disk that stopped";
     LOG.info("Group {}: the token store {}", guard.group, what);
     host.count(ReplicaEvent.TOKEN_REDEEMED);
-    log.prove();
+    guard.owner.proof().prove(isTrusted() ? Evidence.OPERATOR : Evidence.TOKEN);
     guard.owner.restartEngine();
   }
 }

@@ -3,6 +3,7 @@ package dev.fermata.replication;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.host.TokenStore;
+import dev.fermata.replication.schema.Candidacy;
 import dev.fermata.replication.schema.Fences;
 import dev.fermata.replication.schema.Proxy;
 import dev.fermata.replication.schema.StoredProxy;
@@ -27,11 +28,13 @@ import java.util.function.UnaryOperator;
  */
 final class StoredProxies {
   /**
+   * @param lastMove the group's, as the store had it beside the proxy
    * @param round this replica's round when it asked for a promise, or 0 if it only looked
    */
-  private record Answer(StoredProxy stored, long round) {}
+  private record Answer(StoredProxy stored, Candidacy lastMove, long round) {}
 
-  private static final StoredProxy NONE = StoredProxy.getDefaultInstance();
+  private static final Answer NONE =
+      new Answer(StoredProxy.getDefaultInstance(), Candidacy.getDefaultInstance(), 0);
 
   private final Guard guard;
   private final Host host;
@@ -126,7 +129,10 @@ final class StoredProxies {
    */
   boolean counts(Proxy proxy) {
     String node = proxy.getNode();
+    Answer answer = known.get(node);
     return !node.equals(host.self)
+        && answer != null
+        && guard.owner.proof().mayUseAProxy(answer.lastMove)
         && guard.engine.voters().contains(node)
         && (proxy.getIncarnation() >= log.fenceOf(node) || !host.enforces(Rule.PROXY_IS_FENCED))
         && guard.engine.areMembersCommitted();
@@ -155,8 +161,13 @@ final class StoredProxies {
                   guard.group,
                   voter,
                   change,
-                  stored -> arrived.put(voter, new Answer(stored.orElse(NONE), round)),
-                  _ -> arrived.put(voter, new Answer(NONE, 0))));
+                  found ->
+                      arrived.put(
+                          voter,
+                          found
+                              .map(it -> new Answer(it.stored(), it.lastMove(), round))
+                              .orElse(NONE)),
+                  _ -> arrived.put(voter, NONE)));
     }
   }
 }

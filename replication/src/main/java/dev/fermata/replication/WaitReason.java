@@ -28,7 +28,8 @@ final class WaitReason {
     if (guard.log.isStalled()) {
       return "its disk does not finish a write, so it counts as down";
     }
-    if (leader == null && guard.lastMove.isAheadOfTheLog()) {
+    DiskProof proof = guard.owner.proof();
+    if (leader == null && (guard.lastMove.isAheadOfTheLog() || proof.isFromBeforeTheLastMove())) {
       return "by the token store, its disk is from before the group's last move; waiting to hear from the members that the group has now. If all their disks are lost, run 'fermata unsafe-trust-disk'";
     }
     if (leader == null
@@ -38,6 +39,10 @@ final class WaitReason {
           .formatted(guard.lastMove.trouble(), IF_STORE_IS_GONE);
     }
     if (guard.log.isProven()) {
+      if (leader == null && proof.awaitsTheLastMove() && guard.elections.hasMajority()) {
+        return "it has restarted and knows of no leader, so the token store must say whether the group has moved since (%s). %s"
+            .formatted(proof.trouble(), IF_STORE_IS_GONE);
+      }
       if (leader == null) {
         return election(guard);
       }

@@ -79,6 +79,10 @@ class RulesTest {
       case RETURNER_REMEMBERS -> new Scenario(3, RulesTest::laggardMeetsReturner, "lost write");
       case UNANIMITY_ASKS_FOR_THE_LAST_MOVE ->
           new Scenario(3, LastMoveTest::formerMembersReturnOnOldDisks, "lost write");
+      case PROOF_ASKS_FOR_THE_LAST_MOVE ->
+          new Scenario(3, FormerMembersTest::returnWithUnspentTokens, "lost write");
+      case PROXY_ASKS_FOR_THE_LAST_MOVE ->
+          new Scenario(3, FormerMembersTest::oldMachineMeetsBlankNodeAndProxy, "lost write");
       case TRUST_IS_SPENT ->
           new Scenario(3, RulesTest::bothAreWipedLongAfterADiskWasTrusted, "lost write");
       case UNPROVEN_DOES_NOT_COMMIT ->

@@ -70,6 +70,10 @@ public enum Rule {
   RETURNER_REMEMBERS,
   /** Old disks of members that have left are not unanimous among themselves. */
   UNANIMITY_ASKS_FOR_THE_LAST_MOVE,
+  /** Nor are they a proven majority, by tokens that were never spent or by old machines' marks. */
+  PROOF_ASKS_FOR_THE_LAST_MOVE,
+  /** Nor does the proxy of such a token help one of them to lead. */
+  PROXY_ASKS_FOR_THE_LAST_MOVE,
   /** An operator's trust in a disk covers one loss, and ends when the group commits again. */
   TRUST_IS_SPENT,
   /** An unproven follower receives the log, but its acknowledgements commit nothing. */

@@ -41,6 +41,9 @@ public final class TokenStore implements TokenStoreSetup {
     VOID
   }
 
+  /** A stopped voter's proxy, and where its group had last moved when that was read. */
+  public record FoundProxy(StoredProxy stored, Candidacy lastMove) {}
+
   /** A replica's object: a line of text, which earlier releases wrote alone, and then its proxy. */
   private record Token(String line, StoredProxy stored) {
     static Token parse(byte @Nullable [] content) {
@@ -163,32 +166,39 @@ public final class TokenStore implements TokenStoreSetup {
       int group,
       String voter,
       UnaryOperator<StoredProxy> change,
-      Consumer<Optional<StoredProxy>> then,
+      Consumer<Optional<FoundProxy>> then,
       Consumer<String> failed) {
-    change(nameOf(group, voter), it -> it.stored.hasProxy(), it -> it.with(change), then, failed);
+    String name = nameOf(group, voter);
+    String move = lastMoveOf(group);
+    stores.use(
+        url,
+        store ->
+            change(store, name, it -> it.stored.hasProxy(), it -> it.with(change))
+                .map(stored -> new FoundProxy(stored, readMove(store, move))),
+        then,
+        failed);
   }
 
-  /** The result is empty if the token does not meet the condition, or another write came first. */
   private void change(
       String name,
       Predicate<Token> condition,
       UnaryOperator<Token> change,
       Consumer<Optional<StoredProxy>> then,
       Consumer<String> failed) {
-    stores.use(
-        url,
-        store -> {
-          byte[] earlier = store.get(name);
-          Token token = Token.parse(earlier);
-          if (earlier == null || !condition.test(token)) {
-            return Optional.empty();
-          }
-          Token next = change.apply(token);
-          boolean holds = next.equals(token) || store.compareAndSet(name, earlier, next.bytes());
-          return holds ? Optional.of(next.stored) : Optional.empty();
-        },
-        then,
-        failed);
+    stores.use(url, store -> change(store, name, condition, change), then, failed);
+  }
+
+  /** The result is empty if the token does not meet the condition, or another write came first. */
+  private static Optional<StoredProxy> change(
+      ObjectStore store, String name, Predicate<Token> condition, UnaryOperator<Token> change) {
+    byte[] earlier = store.get(name);
+    Token token = Token.parse(earlier);
+    if (earlier == null || !condition.test(token)) {
+      return Optional.empty();
+    }
+    Token next = change.apply(token);
+    boolean holds = next.equals(token) || store.compareAndSet(name, earlier, next.bytes());
+    return holds ? Optional.of(next.stored) : Optional.empty();
   }
 
   /**
@@ -238,10 +248,22 @@ public final class TokenStore implements TokenStoreSetup {
         url,
         store ->
             isIntroduced(store, founding) || isIntroduced(store, introduction)
-                ? Optional.of(parseMove(read(store, name, Checksummed.seal(NO_MOVE))))
+                ? Optional.of(readMove(store, name))
                 : Optional.empty(),
         then,
         failed);
+  }
+
+  /**
+   * Like {@link #readLastMove}, but a store that cannot know of all moves tells of those it has.
+   */
+  public void readRecordedMove(int group, Consumer<Candidacy> then, Consumer<String> failed) {
+    String name = lastMoveOf(group);
+    stores.use(url, store -> readMove(store, name), then, failed);
+  }
+
+  private Candidacy readMove(ObjectStore store, String name) {
+    return parseMove(read(store, name, Checksummed.seal(NO_MOVE)));
   }
 
   /**

@@ -137,6 +137,11 @@ public final class DurableLog {
     return head.getLastTerm();
   }
 
+  /** The last entry's index and term, as an election compares them. */
+  public Candidacy end() {
+    return Candidacy.newBuilder().setLast(last()).setLastTerm(lastTerm()).build();
+  }
+
   /** Where this replica's log ended when it last left the group. See {@link Tombstones}. */
   public Candidacy tombstone() {
     return head.getTombstone();
@@ -229,7 +234,10 @@ public final class DurableLog {
     write();
   }
 
-  /** Records that this disk has all that its node has ever acknowledged. */
+  /**
+   * Records that this disk has all that its node has ever acknowledged. Only {@code DiskProof} may
+   * decide that.
+   */
   public void prove() {
     head.setStanding(Standing.PROVEN).clearTombstone().clearOwnToken();
     raiseFence(host.self, incarnation());

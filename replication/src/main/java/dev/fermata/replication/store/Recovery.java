@@ -156,9 +156,6 @@ public final class Recovery {
     if (host.disk.logHasGap()) {
       log.trimUpTo(applied); // These entries were not read, so they may be replaced ones.
     }
-    if (bootstraps || !host.enforces(Rule.DISTRUST_DISKS)) {
-      log.prove();
-    }
     return log;
   }
 
