@@ -178,6 +178,11 @@ public final class ArchiveLeader {
         : 0;
   }
 
+  /** How long ago all of the archive was last checked for damage. Only shard 0 knows that. */
+  public long uncheckedMillis() {
+    return cutter == null ? 0 : cutter.uncheckedMillis();
+  }
+
   /** Whether the shard's mark has a rule, which nothing that has been proposed will end. */
   private boolean holdsOutput() {
     return host.mark().hasRule() && proposed.hasRule();

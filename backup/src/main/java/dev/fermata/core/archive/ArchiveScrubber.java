@@ -1,5 +1,6 @@
 package dev.fermata.core.archive;
 
+import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchivedImage;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,25 +23,30 @@ import org.slf4j.LoggerFactory;
 final class ArchiveScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
 
-  /** More than are added meanwhile, so that each round ends. */
+  /** More than are added meanwhile, so that a round takes less time than its cuts span. */
   private static final int CUTS_FOR_A_NEW_ONE = 2;
 
   private static final int MAX_CUTS_AT_ONCE = 256;
 
+  /** A store that reads more slowly than cuts are added would otherwise get ever longer steps. */
+  private static final int MAX_CUTS_IN_A_STEP = 16 * MAX_CUTS_AT_ONCE;
+
   private final ArchiveAccess access;
-  private final RandomGenerator random;
+  private final Loop loop;
+  private final ScrubRound cuts;
+  private final ScrubRound pieces;
 
   /** The damage by the name of the image that it spoils. It has only images of the latest cut. */
   private final Map<String, String> spoiled = new TreeMap<>();
 
   private long latestAtLastStep;
-  private long nextCut;
-  private long nextPiece;
   private boolean busy;
 
-  ArchiveScrubber(ArchiveAccess access, RandomGenerator random) {
+  ArchiveScrubber(ArchiveAccess access, Loop loop) {
     this.access = access;
-    this.random = random;
+    this.loop = loop;
+    cuts = new ScrubRound(loop.random());
+    pieces = new ScrubRound(loop.random());
   }
 
   boolean isSpoiled(ArchivedImage image) {
@@ -56,39 +61,46 @@ final class ArchiveScrubber {
         .orElse("");
   }
 
+  /** By when all cuts and all pieces had last been read in a whole round, or 0. */
+  long checkedWallMillis() {
+    return Math.min(cuts.finishedWallMillis(), pieces.finishedWallMillis());
+  }
+
   /** Takes a step, unless the last one is still under way. */
   void step(String url, ArchiveCut latest) {
     var images = latest.getShardsList().stream().map(ShardCut::getImage).toList();
     spoiled.keySet().retainAll(images.stream().map(ArchivedImage::getName).toList());
-    if (busy) {
-      return;
+    if (!busy) {
+      long added = latestAtLastStep == 0 ? 1 : Math.max(1, latest.getNumber() - latestAtLastStep);
+      latestAtLastStep = latest.getNumber();
+      read(url, images, Math.min(MAX_CUTS_IN_A_STEP, CUTS_FOR_A_NEW_ONE * added), 1);
     }
+  }
+
+  /** Reads up to this many cuts and pieces, in requests that each hold the store only briefly. */
+  private void read(String url, List<ArchivedImage> images, long cutCount, long pieceCount) {
     long first = images.stream().mapToLong(ArchivedImage::getFirstCut).min().orElseThrow();
-    long end = latest.getNumber() + 1;
-    if (nextCut == 0) {
-      // Leaders that change often would otherwise all read the same objects.
-      nextCut = random.nextLong(first, end);
-      nextPiece = random.nextInt(Integer.MAX_VALUE);
-    }
-    long from = nextCut < first || nextCut >= latest.getNumber() ? first : nextCut;
-    long added = latestAtLastStep == 0 ? 1 : Math.max(1, latest.getNumber() - latestAtLastStep);
-    long to = Math.min(end, from + Math.min(MAX_CUTS_AT_ONCE, CUTS_FOR_A_NEW_ONE * added));
-    latestAtLastStep = latest.getNumber();
-    long piece = nextPiece;
+    long end = latestAtLastStep + 1;
+    var someCuts = cuts.next(Math.min(first, end), end, Math.min(cutCount, MAX_CUTS_AT_ONCE));
+    long allPieces = images.stream().mapToLong(ArchivedImage::getPieces).sum();
+    var somePieces = pieces.next(0, allPieces, pieceCount);
     busy = true;
     access.use(
         url,
         archive -> {
           var check = new Check(archive, images, new TreeMap<>());
-          LongStream.range(from, to).forEach(check::cut);
-          check.piece(piece);
+          LongStream.range(someCuts.from(), someCuts.to()).forEach(check::cut);
+          LongStream.range(somePieces.from(), somePieces.to()).forEach(check::piece);
           return check.found;
         },
         found -> {
           busy = false;
-          nextCut = to;
-          nextPiece++;
+          cuts.onChecked(someCuts, loop.wallMillis());
+          pieces.onChecked(somePieces, loop.wallMillis());
           found.forEach(this::note);
+          if (cutCount > MAX_CUTS_AT_ONCE && someCuts.to() - someCuts.from() == MAX_CUTS_AT_ONCE) {
+            read(url, images, cutCount - MAX_CUTS_AT_ONCE, 0);
+          }
         },
         _ -> busy = false);
   }
@@ -119,9 +131,9 @@ final class ArchiveScrubber {
       }
     }
 
-    /** The pieces of all images are counted together, round and round. */
-    void piece(long count) {
-      long left = count % Math.max(1, images.stream().mapToLong(ArchivedImage::getPieces).sum());
+    /** The pieces of all images are counted together. */
+    void piece(long number) {
+      long left = number;
       for (var image : images) {
         if (left >= 0 && left < image.getPieces()) {
           var name = Archive.nameOfPiece(image.getName(), left);

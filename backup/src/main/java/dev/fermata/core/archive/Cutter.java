@@ -65,7 +65,6 @@ final class Cutter {
   private final BooleanSupplier holdsOutput;
   private final FlushQueue flushes;
   private final Pruner pruner;
-  private final ArchiveScrubber scrubber;
   private final List<PendingRequest> requests = new ArrayList<>();
 
   /** The shards that have yet to answer. */
@@ -78,6 +77,7 @@ final class Cutter {
   private @Nullable ArchiveCut latest;
 
   private ArchiveSettings settings = ArchiveSettings.getDefaultInstance();
+  private ArchiveScrubber scrubber;
   private String storeIdentity = "";
   private String problem = "";
   private boolean busy;
@@ -103,7 +103,7 @@ final class Cutter {
     this.host = host;
     this.holdsOutput = holdsOutput;
     this.flushes = new FlushQueue(host);
-    this.scrubber = new ArchiveScrubber(access, loop.random());
+    this.scrubber = new ArchiveScrubber(access, loop);
     this.pruner = new Pruner(access, loop);
     this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
   }
@@ -125,6 +125,19 @@ final class Cutter {
     return overdue && !awaited.isEmpty()
         ? "shard %d has no leader, or waits for the store".formatted(awaited.nextSetBit(0))
         : problem.isEmpty() ? scrubber.problem() : problem;
+  }
+
+  /**
+   * How long ago the scrubber last finished a round. Before the first round it counts from when
+   * this leader learnt the settings.
+   */
+  long uncheckedMillis() {
+    if (!isWanted(router.view().getArchive()) || latest == null) {
+      return 0;
+    }
+    long checked = latest.getCheckedWallMillis();
+    return Math.max(
+        0, checked == 0 ? loop.millis() - settingsKnownAtMillis : loop.wallMillis() - checked);
   }
 
   void flush(Consumer<ArchiveResponse> reply) {
@@ -217,6 +230,9 @@ final class Cutter {
   private void begin() {
     var wanted = router.view().getArchive();
     if (!wanted.equals(settings)) {
+      if (!wanted.getUrl().equals(settings.getUrl())) {
+        scrubber = new ArchiveScrubber(access, loop);
+      }
       latest = null;
       settings = wanted;
       settingsKnownAtMillis = loop.millis();
@@ -314,6 +330,8 @@ final class Cutter {
                   .setNumber(open.getNumber())
                   .setManifest(Backups.manifest(router.view()))
                   .setStoreIdentity(storeIdentity)
+                  .setCheckedWallMillis(
+                      Math.max(previous.getCheckedWallMillis(), scrubber.checkedWallMillis()))
                   .setOldest(pruner.oldestToKeep(settings, previous))
                   .setSettingsSince(settings.getSince())
                   .setStandby(isStandby || isFenced());

@@ -179,6 +179,11 @@ public final class ArchiveCommand implements Callable<Integer> {
                       : "It can be restored up to",
                   status.at("/latest/position").asText(),
                   status.at("/latest/time").asText()));
+      text.append(
+          status.has("checked")
+              ? "The check for damage last finished a round at %s.%n"
+                  .formatted(status.path("checked").asText())
+              : "The check for damage has not finished a round yet.\n");
     }
     text.append(
         switch (status.path("mode").asText()) {

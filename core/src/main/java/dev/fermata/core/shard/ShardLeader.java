@@ -222,6 +222,7 @@ final class ShardLeader implements Server {
         .setChangeBytes(shard.space.recent.archive.bytes())
         .setArchiveLagMillis(
             StoredMark.isRunning(mark) ? shard.loop.wallMillis() - mark.getWallMillis() : 0)
+        .setArchiveUncheckedMillis(archive == null ? 0 : archive.uncheckedMillis())
         .setHolds(shard.space.holds())
         .setReservations(shard.space.tickets.table.live())
         .setReplicationLag(shard.log.replicationLag())

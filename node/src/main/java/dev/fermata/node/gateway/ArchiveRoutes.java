@@ -85,6 +85,9 @@ record ArchiveRoutes(Admin admin) {
       json.writeStringField("forceFrom", status.forceFrom().get().toString());
     }
     var cut = status.latest();
+    if (cut.getCheckedWallMillis() != 0) {
+      json.writeStringField("checked", Instant.ofEpochMilli(cut.getCheckedWallMillis()).toString());
+    }
     if (cut.getNumber() > 0) {
       json.writeObjectFieldStart("latest");
       json.writeNumberField("cut", cut.getNumber());

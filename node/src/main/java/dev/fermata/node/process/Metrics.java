@@ -490,6 +490,11 @@ final class Metrics implements Monitor {
             "archive.lag.seconds",
             "The age of the archive's latest recovery point",
             census -> census.getArchiveLagMillis() / 1e3),
+        gauge(
+            shard,
+            "archive.scrub.age.seconds",
+            "From shard 0: time since all of the archive was last checked for damage",
+            census -> census.getArchiveUncheckedMillis() / 1e3),
         gauge(shard, "reservations", "Reservations in force", Census::getReservations),
         gauge(shard, "holds", "Holds that wait for a decision", Census::getHolds));
   }

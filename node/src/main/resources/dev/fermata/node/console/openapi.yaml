@@ -1391,7 +1391,7 @@ components:
         application/json:
           schema: { $ref: '#/components/schemas/Status' }
     Archive:
-      description: The archive. Only a GET has `latest` and `problem`.
+      description: The archive. Only a GET has `latest`, `checked` and `problem`.
       content:
         application/json:
           schema:
@@ -1407,6 +1407,7 @@ components:
                 description: One that an earlier release started is `unchosen`. It acts as a standby, and a PUT must name its mode.
               problem: { type: string, description: Why the last try at a recovery point failed. }
               forceFrom: { type: string, format: date-time, description: While it is stopping. }
+              checked: { type: string, format: date-time, description: When the check for damaged objects last finished a round. }
               latest:
                 type: object
                 required: [cut, position, time]

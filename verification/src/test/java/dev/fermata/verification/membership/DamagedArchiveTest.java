@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fermata.core.cluster.ArchiveAdmin;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,40 @@ class DamagedArchiveTest {
 
     assertThat(name).startsWith(folder);
     assertThat(Region.standby(2, outside).promoted().rows("done")).containsOnlyKeys(ids);
+  }
+
+  /** A standby makes a cut for each request, so many come between two steps of the check. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 5_000})
+  void theCheckGoesRoundUnderLoadAndSaysWhen(int cutMillis) {
+    var shared = new Region.Outside();
+    var busy = Region.archived(1, shared, it -> it.setCutMillis(cutMillis));
+    var objects = shared.objects;
+    busy.logMuch();
+    busy.awaitCuts();
+    var name = objects.ceilingKey("log/");
+    var checked = new TreeSet<Long>();
+    var problems = new HashSet<String>();
+    for (int tick = 0; tick < 9_000; tick++) {
+      busy.put("k" + tick, _ -> {});
+      busy.fleet.scheduler.runFor(10);
+      if (tick == 1_500) {
+        objects.compute(name, (_, whole) -> new byte[whole.length]);
+      }
+      if (tick % 10 == 0) {
+        busy.admin()
+            .archive()
+            .status(
+                outcome -> {
+                  checked.add(Region.valueOf(outcome).latest().getCheckedWallMillis());
+                  problems.add(Region.valueOf(outcome).problem());
+                });
+      }
+    }
+
+    assertThat(problems).anyMatch(it -> it.contains(name));
+    assertThat(checked.tailSet(1L)).hasSizeGreaterThan(1);
+    assertThat(Region.standby(2, shared).promoted().rows("ballast")).containsOnlyKeys("k");
   }
 
   @ParameterizedTest
