@@ -100,7 +100,10 @@ public final class RestoreLeader implements Server {
         command.getRestoreBuilder().setRestoredInto(router.view().getCluster());
       }
       if (piece.getLast() && !piece.getLastState()) {
-        command.getRestoreBuilder().setRestoredWallMillis(Math.max(1, loop.wallMillis()));
+        command
+            .getRestoreBuilder()
+            .setRestoredWallMillis(Math.max(1, loop.wallMillis()))
+            .setJudgesOpenCalls(true);
       }
       log.propose(command.build(), _ -> reply.accept(report()));
     }

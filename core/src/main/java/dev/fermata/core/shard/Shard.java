@@ -315,7 +315,7 @@ public final class Shard implements StateMachine<Command, Object> {
     if (piece.getLast()) {
       space.dropAttempts();
       home.dropAttempts();
-      home.restored(piece);
+      home.restored(piece, clock.applied());
     }
   }
 

@@ -255,6 +255,9 @@ final class ShardLeader implements Server {
     } else {
       home.tickReadOnly();
     }
+    if (gate.isReadOnly() && shard.archiveMark.get().hasRule()) {
+      home.takeBackHeldLeases(archive()::withHeldDeeds);
+    }
     programs.tick();
     if (archive != null || shard.router.view().hasArchive()) {
       archive().tick();

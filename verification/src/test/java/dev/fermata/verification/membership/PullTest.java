@@ -337,6 +337,103 @@ class PullTest {
     assertThat(statusOf("waiting").getPaused().getReason()).isEqualTo("restored");
   }
 
+  /** No worker comes to the new cluster, and the lease outlasts the call's timeout. */
+  @ParameterizedTest
+  @CsvSource({"hurried, true", "hurried, false", "hurriedOnce, false"})
+  void aRestoredDeedPausesAtOnceAndTimesOutOnlyAfterTheResume(String type, boolean leased) {
+    var outside = new Region.Outside();
+    var old = Region.backedUp(1, outside);
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", type);
+    if (leased) {
+      next();
+    }
+    old.awaitCuts();
+    fleet = Region.standby(2, outside).restored().fleet;
+    fleet.scheduler.runFor(3_000);
+    assertThat(standingOf("w").getPaused().getReason()).isEqualTo("restored");
+
+    fleet.scheduler.runFor(60_000);
+    this.<Status>done(then -> clients().resume("w", then));
+    fleet.scheduler.runFor(10_000);
+    answer(next(), "paid");
+    assertThat(resultOf("w")).isEqualTo(text("paid"));
+  }
+
+  @Test
+  void aRestoredClusterPausesMoreWaitingDeedsThanItReadsAtOnce() {
+    var outside = new Region.Outside();
+    var old = Region.backedUp(1, outside);
+    fleet = old.fleet;
+    deployAsPulled();
+    startMany(700);
+    old.awaitCuts();
+    fleet = Region.standby(2, outside).restored().fleet;
+    fleet.scheduler.runFor(3_000);
+
+    for (int i = 0; i < 700; i++) {
+      assertThat(standingOf("w" + i).getPaused().getReason()).isEqualTo("restored");
+    }
+  }
+
+  @Test
+  void aOnceCallThatWasLeasedInTheBackupIsLostAndNotGivenToARepeat() {
+    var outside = new Region.Outside();
+    var old = Region.backedUp(1, outside);
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", "hurriedOnce");
+    assertThat(claim("same", 1, 5_000)).hasSize(1);
+    old.awaitCuts();
+    fleet = Region.standby(2, outside).restored().fleet;
+
+    assertThat(claim("same", 1, 0)).isEmpty();
+    assertThat(resultOf("w")).isEqualTo(text("LOST 0"));
+  }
+
+  @Test
+  void aRepeatOfAClaimGetsItsCallsFromAPromotedCluster() {
+    var outside = new Region.Outside();
+    var old = Region.archived(1, outside, _ -> {});
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", "once");
+    assertThat(claim("unanswered", 1, 5_000)).hasSize(1);
+    fleet = Region.standby(2, outside).promoted().fleet;
+
+    answer(claim("unanswered", 1, 0).getFirst(), "once");
+    assertThat(resultOf("w")).isEqualTo(text("once"));
+  }
+
+  @Test
+  void aPlannedMoveLosesNoClaimedCallHoweverLongItTakes() {
+    var outside = new Region.Outside();
+    var old = Region.archived(1, outside, _ -> {});
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", "once");
+    old.store.setConditions(1, 1);
+    var got = new ArrayList<Outcome<List<LeasedCall>>>();
+    send("held", 1, 30_000, got::add);
+    fleet.scheduler.runFor(1_000);
+    this.<Boolean>done(then -> old.admin().setReadOnly(true, then));
+    old.store.setConditions(1, 0);
+    fleet.scheduler.runFor(3 * LEASE_MILLIS);
+    old.awaitCuts();
+    assertThat(got).singleElement().isInstanceOf(Outcome.Unknown.class);
+    fleet = Region.standby(2, outside).promoted().fleet;
+    fleet.scheduler.runFor(2 * LEASE_MILLIS);
+
+    assertThat(standingOf("w").hasEnding()).isFalse();
+    answer(next(), "once");
+    assertThat(resultOf("w")).isEqualTo(text("once"));
+  }
+
+  private Status standingOf(String id) {
+    return done(then -> clients().status(id, 0, then));
+  }
+
   private void deploy(ServiceSettings settings) {
     this.<Admin.Deployed>done(then -> fleet.admin("n1").deploy(JAR, settings, then));
     fleet.scheduler.runFor(2_000);

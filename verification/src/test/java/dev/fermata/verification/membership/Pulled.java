@@ -4,6 +4,7 @@ import dev.fermata.api.CallFailed;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Operation;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 
 /** Each makes one kind of call to the service {@code pdf}. */
 final class Pulled {
@@ -16,6 +17,16 @@ final class Pulled {
   @Workflow
   public static Text keyed(Flow flow, Text input) {
     return answerOrFailure(flow, RENDER.keyed().onCancel("drop"), input);
+  }
+
+  @Workflow
+  public static Text hurried(Flow flow, Text input) {
+    return answerOrFailure(flow, RENDER.keyed().within(Duration.ofSeconds(15)), input);
+  }
+
+  @Workflow
+  public static Text hurriedOnce(Flow flow, Text input) {
+    return answerOrFailure(flow, RENDER.within(Duration.ofSeconds(15)), input);
   }
 
   @Workflow

@@ -126,7 +126,7 @@ class MessageRacesTest {
     var reply = append();
     var intent = reply.getProgressBuilder().addIntentsBuilder().setKind(Intent.Kind.REPLY);
     intent.setCall(NEW).setReplyTo(send(message("1")).getKey());
-    replica.home.restored(Piece.newBuilder().setRestoredWallMillis(1).build());
+    replica.home.restored(Piece.newBuilder().setRestoredWallMillis(1).build(), 0);
 
     assertThat(isAccepted(reply)).isFalse();
     assertThat(replica.workflow("w").status().getPaused().getReason()).isEqualTo("restored");

@@ -8,15 +8,19 @@ import dev.fermata.core.home.task.LeaderTask;
 import dev.fermata.core.home.task.WorkerPool;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Pinger;
+import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Wake;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Monitors the processes that are sending this home's outside calls. The process to which a call is
@@ -42,6 +46,7 @@ public final class CallSenderMonitor implements LeaderTask {
   private final Loop loop;
   private final Map<Owner, Sender> senders = new LinkedHashMap<>();
   private final Map<String, List<Owner>> byWorkflow = new HashMap<>();
+  private final Set<String> takingBack = new HashSet<>();
 
   public CallSenderMonitor(
       WorkflowTable workflows, WorkerPool workerPool, HomeLog homeLog, Pinger pinger, Loop loop) {
@@ -75,6 +80,32 @@ public final class CallSenderMonitor implements LeaderTask {
             sender.workflows.forEach(workflow -> reclaim(workflow, owner));
           }
         });
+  }
+
+  /**
+   * Takes back the once calls that are leased, and have yet to be let go by the archive. A pushed
+   * call is handed back by its sender, but no try of a claim knows what the others have delivered.
+   *
+   * @param withHeldDeeds adds the archive's rule to a reclaim
+   */
+  public void takeBackHeldLeases(UnaryOperator<Reclaim> withHeldDeeds) {
+    for (var sender : senders.entrySet()) {
+      if (sender.getKey().hasLease()) {
+        var loss = Reclaim.newBuilder().setLost(sender.getKey()).setOnlyHeld(true);
+        for (var id : List.copyOf(sender.getValue().workflows)) {
+          takeBack(withHeldDeeds.apply(loss.setWorkflow(id).build()));
+        }
+      }
+    }
+  }
+
+  private void takeBack(Reclaim loss) {
+    var id = loss.getWorkflow();
+    var calls = Objects.requireNonNull(workflows.find(id)).calls();
+    if (new Leases(calls).holdsBackACall(loss) && takingBack.add(id)) {
+      homeLog.propose(
+          HomeCommand.newBuilder().setReclaim(loss).build(), _ -> takingBack.remove(id));
+    }
   }
 
   private boolean isGone(Owner owner, Sender sender) {

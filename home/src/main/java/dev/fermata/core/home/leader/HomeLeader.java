@@ -6,6 +6,7 @@ import dev.fermata.core.commit.Coordinator;
 import dev.fermata.core.home.calls.CallDispatcher;
 import dev.fermata.core.home.calls.CallSenderMonitor;
 import dev.fermata.core.home.calls.ReopenedCalls;
+import dev.fermata.core.home.calls.RestoredCalls;
 import dev.fermata.core.home.children.Announcements;
 import dev.fermata.core.home.children.ChildStarter;
 import dev.fermata.core.home.children.MissingWorkflows;
@@ -58,6 +59,7 @@ import dev.fermata.core.schema.WorkflowIds;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a home's requests and runs its {@link LeaderTask tasks}, for one term of leadership. */
@@ -79,6 +81,7 @@ public final class HomeLeader implements Home.Listener {
   private final AnswerIntake answerIntake;
   private final MessageIntake messageIntake;
   private final CallDispatcher dispatcher;
+  private final CallSenderMonitor senders;
   private final ClaimBroker broker;
   private final LeaseReports leaseReports;
   private final StartGuard startGuard;
@@ -170,6 +173,7 @@ public final class HomeLeader implements Home.Listener {
     reopenedCalls = new ReopenedCalls(home.workflows, router, loop);
     appendNotes = new AppendNotes(home.workflows, triggerRuns);
     lists = new SortedLists(home.workflows, loop, lane.memory());
+    senders = new CallSenderMonitor(home.workflows, workerPool, homeLog, router.pinger(), loop);
     tasks =
         List.of(
             longPolls,
@@ -179,7 +183,8 @@ public final class HomeLeader implements Home.Listener {
             homeMetrics,
             dispatcher,
             broker,
-            new CallSenderMonitor(home.workflows, workerPool, homeLog, router.pinger(), loop),
+            senders,
+            new RestoredCalls(home.workflows, homeLog),
             startGates,
             startGuard,
             announcements,
@@ -223,6 +228,11 @@ public final class HomeLeader implements Home.Listener {
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
     longPolls.tick();
+  }
+
+  /** See {@link CallSenderMonitor#takeBackHeldLeases}. */
+  public void takeBackHeldLeases(UnaryOperator<Reclaim> withHeldDeeds) {
+    senders.takeBackHeldLeases(withHeldDeeds);
   }
 
   /**

@@ -248,8 +248,8 @@ public final class Home {
   }
 
   /** Applies the last piece of a restore. */
-  public void restored(Piece last) {
-    workflows.restores().add(last);
+  public void restored(Piece last, long time) {
+    workflows.restores().add(last, time);
   }
 
   public static HomeResponse statusOf(WorkflowState workflow) {
@@ -388,7 +388,11 @@ public final class Home {
     boolean wasPaused = workflow.isPaused();
     var waitedFor = workflow.blocked();
     long revision = workflow.revision();
+    boolean judged = restores().judgeOpenCalls(workflow, time);
     restores().markPrepares(workflow);
+    if (judged) {
+      workflow.pauseIfWithheld(time);
+    }
     var response = change.apply(workflow);
     workflow.pauseIfWithheld(time);
     noteWait(workflow, waitedFor, revision);

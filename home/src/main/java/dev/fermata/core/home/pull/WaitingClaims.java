@@ -110,7 +110,8 @@ final class WaitingClaims {
   private void record(CallClaim claim, List<OfferedCall> calls, Consumer<HomeResponse> reply) {
     long nonce = loop.random().nextLong();
     var command = HomeCommand.newBuilder();
-    command.setClaim(claim.toBuilder().addAllCalls(calls).setNonce(nonce));
+    long lease = ClaimRecords.leaseOf(nonce, router.view().getCluster());
+    command.setClaim(claim.toBuilder().addAllCalls(calls).setNonce(nonce).setLease(lease));
     recording.add(claim.getId());
     homeLog.propose(
         command.build(),

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A home's durable index of the calls that wait to be sent, by service and due time, with a count
@@ -164,6 +165,21 @@ public final class CallQueue {
     scan(section, prefix.and(fromDue).bytes(), prefix.end(), visitor);
   }
 
+  /** Visits one service's calls that follow the given one, or all of them. */
+  public void scanAfter(
+      Section section, String service, @Nullable Item after, Predicate<Item> visitor) {
+    var prefix = prefix(section).and(service);
+    scan(
+        section,
+        after == null ? prefix.bytes() : keyAfter(section, after.key),
+        prefix.end(),
+        visitor);
+  }
+
+  private static byte[] keyAfter(Section section, ByteString place) {
+    return prefix(section).andRaw(Arrays.copyOf(place.toByteArray(), place.size() + 1)).bytes();
+  }
+
   /**
    * Visits a namespace's calls whose keys follow the given one.
    *
@@ -180,7 +196,7 @@ public final class CallQueue {
             ? prefix(section).andRaw(namespace.stored("").getBytes(UTF_8))
             : prefix(section).and(namespace.searchKey(service));
     var first = service.isEmpty() ? prefix(section).and(namespace.searchKey("")) : prefix;
-    var next = prefix(section).andRaw(Arrays.copyOf(after.toByteArray(), after.size() + 1)).bytes();
+    var next = keyAfter(section, after);
     var from = Arrays.compareUnsigned(next, first.bytes()) > 0 ? next : first.bytes();
     if (Arrays.compareUnsigned(from, prefix.end()) < 0) {
       // All namespaces end their tickets through one service.

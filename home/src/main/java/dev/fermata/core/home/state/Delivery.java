@@ -256,14 +256,21 @@ final class Delivery extends KeptIntent {
 
   /** Assigns the call to a sender, unless it is a deed that must wait for an operator. */
   void send(Grant grant) {
-    past = Withholding.withOtherCluster(intent, past, grant);
-    if (Withholding.isNeeded(intent, past, grant)) {
-      withhold(grant.time());
-      return;
+    if (!withholdIfNeeded(grant)) {
+      leaveQueue();
+      enter(Stage.SENDING, due);
+      assign(grant);
     }
-    leaveQueue();
-    enter(Stage.SENDING, due);
-    assign(grant);
+  }
+
+  /** The one way to the judge, for pushed and pulled calls alike. Returns whether it withholds. */
+  boolean withholdIfNeeded(Grant grant) {
+    past = Withholding.withOtherCluster(intent, past, grant);
+    boolean isNeeded = Withholding.isNeeded(intent, past, grant);
+    if (isNeeded) {
+      withhold(grant.time());
+    }
+    return isNeeded;
   }
 
   private void assign(Grant grant) {
@@ -451,18 +458,19 @@ final class Delivery extends KeptIntent {
    */
   @Nullable Answer handOver(Grant grant) {
     if (intent.getKind() == Intent.Kind.ONCE) {
-      // Nobody can tell whether the request arrived, so only a keyed call may be sent again.
-      past = past.withError("its sender was lost");
-      return Answers.of(call, Answer.Kind.LOST);
+      return lose();
     }
     past = past.withUnknownOutcome().toRepeatAfter(Repeat.Reason.SENDER_LOST, grant.wallMillis());
-    past = Withholding.withOtherCluster(intent, past, grant);
-    if (Withholding.isNeeded(intent, past, grant)) {
-      withhold(grant.time());
-    } else {
+    if (!withholdIfNeeded(grant)) {
       assign(grant);
     }
     return null;
+  }
+
+  /** Nobody can tell whether the request arrived, so only a keyed call may be sent again. */
+  Answer lose() {
+    past = past.withError("its sender was lost");
+    return Answers.of(call, Answer.Kind.LOST);
   }
 
   /** The service has said 202. A detached call keeps its request, since a failure may follow. */

@@ -33,6 +33,8 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
         if (entry.delivery.wasHeldFrom(reclaim)) {
           entry.delivery.waitUntil(grant.time());
           table.changed(entry);
+        } else if (reclaim.getOnlyHeld()) {
+          continue;
         } else if (entry.kind == Intent.Kind.ONCE || (room > 0 && !hasRate(entry))) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
           handOver(entry);

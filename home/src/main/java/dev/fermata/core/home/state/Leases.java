@@ -3,6 +3,7 @@ package dev.fermata.core.home.state;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
+import dev.fermata.core.schema.Reclaim;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,13 @@ public record Leases(CallTable table) {
   public @Nullable Intent intentOf(ByteString call, long lease, long time) {
     var entry = table.find(call);
     return entry == null || holderOf(entry, lease, time) == null ? null : entry.delivery().intent();
+  }
+
+  /** Whether the lease that this reclaim names has a once call which no worker can have got. */
+  public boolean holdsBackACall(Reclaim loss) {
+    return table.unanswered().stream()
+        .map(entry -> entry.delivery)
+        .anyMatch(it -> it != null && loss.getLost().equals(it.owner()) && it.wasHeldFrom(loss));
   }
 
   /** The size of the request of a call that waits to be leased. */

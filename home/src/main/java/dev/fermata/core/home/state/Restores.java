@@ -4,6 +4,7 @@ import dev.fermata.core.home.tables.Table;
 import dev.fermata.core.port.Store;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Promotions;
 import dev.fermata.core.schema.Start;
@@ -58,7 +59,7 @@ public final class Restores {
   }
 
   /** Marks all workflows that the home has now, unless this piece ends a cluster's last state. */
-  public void add(Piece last) {
+  public void add(Piece last, long time) {
     var next = since.toBuilder();
     if (last.getRestoredWallMillis() != 0) {
       if (last.getWaivedCount() == 0) {
@@ -66,7 +67,10 @@ public final class Restores {
       } else if (since.getWaivedCount() == 0) {
         next.setLastRestore(latest);
       }
-      next.addAllWaived(last.getWaivedList()).clearClusters();
+      next.addAllWaived(last.getWaivedList()).clearClusters().clearRestoredAt();
+      if (last.getJudgesOpenCalls()) {
+        next.setRestoredAt(time);
+      }
       latest = Math.max(latest + 1, last.getRestoredWallMillis());
     } else if (!knowsClusters()) {
       return;
@@ -95,6 +99,29 @@ public final class Restores {
         anyService ? _ -> true : since.getWaivedList()::contains,
         knowsClusters() ? workflow.promisedWallMillis() : 0,
         knowsClusters());
+  }
+
+  /**
+   * Puts the calls that a marked workflow had open in the backup before their judge. It must come
+   * before each command's own effect, so that none of them leaves, times out or is given up unseen.
+   * Returns whether there were any.
+   */
+  public boolean judgeOpenCalls(WorkflowState workflow, long time) {
+    return awaitsItsJudge(workflow) && openCallsOf(workflow, time).judge();
+  }
+
+  /** Whether {@link #judgeOpenCalls} would find any. */
+  public boolean hasUnjudgedCalls(WorkflowState workflow) {
+    return awaitsItsJudge(workflow) && openCallsOf(workflow, since.getRestoredAt()).exist();
+  }
+
+  private boolean awaitsItsJudge(WorkflowState workflow) {
+    return since.hasRestoredAt() && marks(workflow);
+  }
+
+  private CallsOfABackup openCallsOf(WorkflowState workflow, long time) {
+    var nobody = new Grant(Owner.getDefaultInstance(), 0, time, latest, true, markOf(workflow));
+    return new CallsOfABackup(workflow.calls(), since.getRestoredAt(), nobody);
   }
 
   /**

@@ -85,7 +85,7 @@ public final class Withholding {
    */
   static PastSends withOtherCluster(Intent intent, PastSends past, Grant grant) {
     var mark = grant.mark();
-    if (mark.holdsOpenCalls() && mark.covers(intent) && isDeed(intent) && !intent.getDetached()) {
+    if (mayBeMadeElsewhere(intent, mark)) {
       return past.fromBackup(past.reliesOnKey(intent) && !past.hasKeyExpired(intent, grant));
     }
     return intent.getDetached()
@@ -95,6 +95,11 @@ public final class Withholding {
             && !past.reliesOnKey(intent)
         ? past.mayHaveArrivedSince(mark.unsentAtWallMillis())
         : past;
+  }
+
+  /** Whether a branch waits for this deed, which the other cluster may have gone on with. */
+  static boolean mayBeMadeElsewhere(Intent intent, Restores.Mark mark) {
+    return mark.holdsOpenCalls() && mark.covers(intent) && isDeed(intent) && !intent.getDetached();
   }
 
   /** For the lists of calls. */

@@ -36,6 +36,15 @@ public final class ClaimRecords {
     return stored == null ? null : Stored.parse(ClaimRecord.parser(), stored);
   }
 
+  /**
+   * The lease of a claim with this nonce. Earlier releases compute it at each try, and so lose it
+   * in another cluster. This one keeps it in the record, and must agree with them during an
+   * upgrade.
+   */
+  public static long leaseOf(long nonce, String cluster) {
+    return (nonce ^ ((long) cluster.hashCode() << 1)) | 1;
+  }
+
   /** Whether this claim would get new calls, given its present record. */
   public static boolean takesCalls(CallClaim claim, @Nullable ClaimRecord record) {
     return record == null
@@ -49,7 +58,7 @@ public final class ClaimRecords {
     if (takesCalls(claim, before)) {
       record.clearCalls().addAllCalls(claim.getCallsList()).setNonce(claim.getNonce());
       record.setAsker(claim.getAsker()).setRound(claim.getRound());
-      record.setLeaseMillis(claim.getLeaseMillis());
+      record.setLeaseMillis(claim.getLeaseMillis()).setLease(claim.getLease());
     } else if (record.getAsker() != claim.getAsker()) {
       record.clearAsker();
     }

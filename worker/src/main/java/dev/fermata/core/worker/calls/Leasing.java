@@ -1,6 +1,8 @@
 package dev.fermata.core.worker.calls;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.archive.DeedGate;
+import dev.fermata.core.home.tables.ClaimRecords;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -11,12 +13,15 @@ import dev.fermata.core.schema.AwaitCut;
 import dev.fermata.core.schema.ClaimRecord;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.QueuedCall;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * calls.
  *
  * <p>Invariant: the calls leave only just after all their homes have renewed their leases. None is
- * ever handed back as unsent, since another try of the claim may have delivered it.
+ * handed back from here, since another try of the claim may have delivered it. Only its home knows.
  */
 public final class Leasing {
   private static final String CLOSED =
@@ -41,7 +46,9 @@ public final class Leasing {
     @Nullable GrantCheck check;
     boolean isAwaited;
     boolean isChecked;
-    boolean hasCut;
+
+    /** The calls that the archive is known to have. A renewal may add others. */
+    final Set<ByteString> archived = new HashSet<>();
 
     void ask(Consumer<HomeResponse> then) {
       cancelRequest();
@@ -58,9 +65,8 @@ public final class Leasing {
     }
 
     boolean needsCut() {
-      return !hasCut
-          && granted.getSends().getIntentsList().stream()
-              .anyMatch(intent -> DeedGate.needsCut(intent, granted));
+      return granted.getSends().getIntentsList().stream()
+          .anyMatch(it -> DeedGate.needsCut(it, granted) && !archived.contains(it.getCall()));
     }
 
     void cancelRequest() {
@@ -94,8 +100,10 @@ public final class Leasing {
     this.router = router;
     this.loop = loop;
     this.then = then;
-    // A restored cluster must judge each call anew, so it knows no lease of the one before it.
-    lease = (record.getNonce() ^ ((long) router.view().getCluster().hashCode() << 1)) | 1;
+    lease =
+        record.getLease() != 0
+            ? record.getLease()
+            : ClaimRecords.leaseOf(record.getNonce(), router.view().getCluster());
     freshMillis = loop.timings().workflow().freshGrantMillis;
     var byWorkflow = new LinkedHashMap<String, Part>();
     for (var call : record.getCallsList()) {
@@ -157,14 +165,17 @@ public final class Leasing {
   private void check(Part part) {
     var request = AwaitCut.newBuilder().setWorkflow(part.reclaim.getWorkflow()).setNonce(lease);
     request.setNeedsNoCut(!part.needsCut());
-    part.hasCut |= part.needsCut();
+    var awaiting = part.needsCut() ? part.granted.getSends().getIntentsList() : List.<Intent>of();
     part.isChecked = true;
-    part.check = new GrantCheck(router, loop, request, word -> onChecked(part, word));
+    part.check = new GrantCheck(router, loop, request, word -> onChecked(part, awaiting, word));
     part.check.ask();
   }
 
-  private void onChecked(Part part, ArchiveResponse word) {
+  private void onChecked(Part part, List<Intent> awaiting, ArchiveResponse word) {
     part.check = null;
+    if (word.getArchived()) {
+      awaiting.forEach(intent -> part.archived.add(intent.getCall()));
+    }
     if (word.getHandBack()) {
       end(new Outcome.Unknown<>(CLOSED));
     } else if (isLastAwaited(part)) {
