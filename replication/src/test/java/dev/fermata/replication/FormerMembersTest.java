@@ -8,6 +8,7 @@ import dev.fermata.replication.memory.MemoryDisk;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,23 @@ class FormerMembersTest {
     Script.names("ABC").forEach(name -> s.server(name).stop(MemoryDisk::crash));
     s.runFor(10);
     s.connect("ABC", "DEF");
+  }
+
+  @Test
+  void norInARandomWalkWhichFindsThemWithoutTheRule() {
+    assertThat(failuresOfWalks(Settings.TINY)).isEmpty();
+    assertThat(failuresOfWalks(Settings.TINY.without(Rule.PROOF_ASKS_FOR_THE_LAST_MOVE)))
+        .anyMatch(it -> it.endsWith("lost write") || it.endsWith("stale read"));
+  }
+
+  private static List<String> failuresOfWalks(Settings settings) {
+    return LongStream.range(0, Long.getLong("seeds", 20))
+        .boxed()
+        .flatMap(
+            seed ->
+                new DepartureWalk(seed, settings)
+                    .run().stream().map(it -> "seed " + seed + ": " + it))
+        .toList();
   }
 
   @Test
