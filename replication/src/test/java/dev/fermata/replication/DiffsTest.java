@@ -33,6 +33,9 @@ class DiffsTest {
 
   @Test
   void aLightLoadIsSavedSeldomAndStillOnlyByTheLeader() {
+    // Followers apply the entry that raises a new group's format, and so cannot take its first
+    // diff.
+    s.runFor(3_000);
     int[] diffs = {0};
     s.links =
         (_, to, sent) -> {
