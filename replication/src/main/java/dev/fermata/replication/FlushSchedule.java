@@ -8,9 +8,11 @@ import dev.fermata.replication.host.Host;
  */
 final class FlushSchedule {
   private static final int MAX_PERIODS = 6;
+  private static final int BUDGET_CHECKS_IN_A_PERIOD = 10;
 
   private final Host host;
   private long periodEndsAt;
+  private long checksBudgetAt;
   private int periodsSinceFlush;
   private long logBytes;
   private boolean flushRequested;
@@ -29,6 +31,21 @@ final class FlushSchedule {
   /** Makes the next flush come after one period, however little was written. */
   void requestFlush() {
     flushRequested = true;
+  }
+
+  /** Makes the next flush come now. */
+  void hurry() {
+    requestFlush();
+    periodEndsAt = host.now();
+  }
+
+  /** True several times in each period, since a disk can fill within one. */
+  boolean isTimeToCheckTheBudget() {
+    if (host.now() < checksBudgetAt) {
+      return false;
+    }
+    checksBudgetAt = host.now() + host.settings.flushMillis() / BUDGET_CHECKS_IN_A_PERIOD;
+    return true;
   }
 
   /** True once in each period. */

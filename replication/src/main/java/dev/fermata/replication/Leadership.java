@@ -447,7 +447,7 @@ final class Leadership {
    *
    * <p>A log that outgrows the state is kept only for a follower that catches up from a copy.
    * Another copy would take as long as that one, and the log would outgrow it again for as long as
-   * the load lasts.
+   * the load lasts. The disk's budget overrules all of this.
    */
   private long lowestIndexNeeded() {
     long lowest = Long.MAX_VALUE;

@@ -189,6 +189,9 @@ final class LocalState<C extends MessageLite, R> {
     if (store.isUnreadable()) {
       return;
     }
+    if (flushes.isTimeToCheckTheBudget() && log.trimToTheBudget(store.flushedIndex())) {
+      flushes.hurry();
+    }
     if (applier.isSaveDue()) {
       applier.save(log, sharer, resume);
     }

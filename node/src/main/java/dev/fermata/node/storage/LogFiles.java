@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,8 +76,13 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
   private volatile boolean closed;
 
   LogFiles(Path folder, int segmentBytes, DamageReports damageReports) throws IOException {
+    this(folder, segmentBytes, damageReports, folder.toFile()::getUsableSpace);
+  }
 
+  LogFiles(Path folder, int segmentBytes, DamageReports damageReports, LongSupplier usableBytes)
+      throws IOException {
     this.folder = Files.createDirectories(folder);
+    var reserve = new LogReserve(folder, segmentBytes, usableBytes.getAsLong());
     this.damageReports = damageReports;
     this.segmentBytes = segmentBytes;
     io = DirectIo.in(folder);
@@ -92,7 +98,7 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
     writer =
         new SegmentWriter(
             io, index, files.create(), replay.lastBatch(), segmentBytes / GROWTH_STEPS);
-    cleaner = new LogCleaner(folder, this, index, files, segmentBytes);
+    cleaner = new LogCleaner(folder, this, index, files, reserve, usableBytes, segmentBytes);
     cleaner.start();
   }
 
@@ -229,6 +235,11 @@ final class LogFiles implements Disk.Reader, AutoCloseable {
 
   boolean isEmpty() {
     return index.ceiling(new byte[0]) == null;
+  }
+
+  /** The size of the records that have not been deleted or replaced. */
+  long liveBytes() {
+    return index.liveBytes();
   }
 
   long syncs() {

@@ -99,6 +99,12 @@ final class LogIndex {
     return segment.records.liveBytes();
   }
 
+  /** Over all segments. */
+  synchronized long liveBytes() {
+    enterPending();
+    return segments.stream().mapToLong(segment -> segment.records.liveBytes()).sum();
+  }
+
   /**
    * Forgets the values of a frame that cannot be read, and returns the keys that are now missing.
    */

@@ -11,9 +11,9 @@ import dev.fermata.node.security.PrivateFolders;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.LogBudget;
 import dev.fermata.replication.disk.RoomForCopies;
 import dev.fermata.replication.schema.Mark;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +42,8 @@ public final class Storage implements NodeRecords, AutoCloseable {
   private final Marks marks;
   private final RecordFiles records;
   private final DamageReports damageReports = new DamageReports();
-  private final RoomForCopies roomForCopies = new RoomForCopies(this::spareBytes);
+  private final DiskSpace space;
+  private final RoomForCopies roomForCopies;
   private final BackgroundDeleter deleter;
   private final LogFiles log;
   private final StateDatabases state;
@@ -60,13 +61,16 @@ public final class Storage implements NodeRecords, AutoCloseable {
     NativeLibrary.load();
     tuning = new Tuning();
     marks = Marks.open(folder);
+    // The log comes first, since it makes room on a full disk.
+    log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, damageReports);
     records = new RecordFiles(folder.resolve("node"), damageReports);
     deleter = new BackgroundDeleter(folder.resolve("trash"));
-    log = new LogFiles(folder.resolve("log"), LogFiles.SEGMENT_BYTES, damageReports);
     state = new StateDatabases(folder.resolve("state"), tuning.state, damageReports, deleter);
     foundReplicas = !log.isEmpty() || !state.all().isEmpty();
     scrubber = new Scrubber(log, state, records);
-    compactor = new Compactor(state, roomForCopies, this::spareBytes);
+    space = new DiskSpace(folder.toFile(), log, state);
+    roomForCopies = new RoomForCopies(space::spareBytes);
+    compactor = new Compactor(state, roomForCopies, space::spareBytes);
     // The folders may be new, so their directory entries must be made durable.
     RecordFiles.sync(folder, READ);
     RecordFiles.sync(folder.resolve(".."), READ);
@@ -199,18 +203,7 @@ public final class Storage implements NodeRecords, AutoCloseable {
 
   /** The size on disk of all replicas' states. */
   public long stateBytes() {
-    return state.all().stream().mapToLong(Database::bytes).sum();
-  }
-
-  /**
-   * The free space, less what is still to be flushed, and less slack for the log's next segments
-   * and for compactions.
-   */
-  private long spareBytes() {
-    File disk = folder.toFile();
-    long slack = 2L * LogFiles.SEGMENT_BYTES + stateBytes() / 20;
-    long unflushed = state.all().stream().mapToLong(Database::unflushedBytes).sum();
-    return disk.getUsableSpace() - unflushed - Math.min(slack, disk.getTotalSpace() / 10);
+    return space.stateBytes();
   }
 
   public Health health() {
@@ -353,7 +346,12 @@ public final class Storage implements NodeRecords, AutoCloseable {
 
     @Override
     public long spareBytes() {
-      return Storage.this.spareBytes();
+      return space.spareBytes();
+    }
+
+    @Override
+    public LogBudget logBudget() {
+      return space.logBudget();
     }
 
     /** What is being deleted is no reason to give up a state, so such a copy waits. */

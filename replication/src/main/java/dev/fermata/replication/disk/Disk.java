@@ -119,6 +119,9 @@ public interface Disk {
   /** How much more may be written before the disk is too full for comfort. It may be negative. */
   long spareBytes();
 
+  /** The budget that all groups on this disk share. It may be a moment old, and is cheap to ask. */
+  LogBudget logBudget();
+
   /** Reserves room for a copy of a group's state. See {@link RoomForCopies#reserve}. */
   RoomForCopies.@Nullable Reservation reserveRoomForCopy(int group, boolean alone);
 

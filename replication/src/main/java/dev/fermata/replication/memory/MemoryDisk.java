@@ -7,6 +7,7 @@ import dev.fermata.core.port.Store;
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
 import dev.fermata.replication.disk.Disk;
+import dev.fermata.replication.disk.LogBudget;
 import dev.fermata.replication.disk.RoomForCopies;
 import dev.fermata.replication.schema.Mark;
 import dev.fermata.replication.schema.StateHead;
@@ -506,6 +507,13 @@ public final class MemoryDisk {
     @Override
     public long spareBytes() {
       return MemoryDisk.this.spareBytes();
+    }
+
+    @Override
+    public LogBudget logBudget() {
+      return capacityBytes == Long.MAX_VALUE
+          ? LogBudget.AMPLE
+          : new LogBudget(log.bytes(new byte[0], new byte[] {-1}), spareBytes());
     }
 
     @Override

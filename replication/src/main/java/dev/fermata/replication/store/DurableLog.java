@@ -4,6 +4,7 @@ import static dev.fermata.core.port.Invariants.invariant;
 
 import dev.fermata.replication.disk.Change;
 import dev.fermata.replication.disk.Checksummed;
+import dev.fermata.replication.disk.LogBudget;
 import dev.fermata.replication.disk.Value;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
@@ -28,6 +29,9 @@ public final class DurableLog {
 
   /** For a lagging replica, the log may always grow to this many times its usual size. */
   private static final long MIN_GROWTH = 256;
+
+  /** On a full disk it may shrink to this part of that size, which a follower still needs. */
+  private static final long MAX_SHRINKING = 8;
 
   /** The changes of one turn, on their way to the disk. */
   private static final class Write {
@@ -363,7 +367,7 @@ public final class DurableLog {
    * Deletes old entries once there are clearly more than should be kept.
    *
    * @param flushed the index up to which the state no longer needs them
-   * @param wanted the index above which another replica still does. Only a full disk overrules it
+   * @param wanted the index above which another replica still does
    */
   public void trim(long flushed, long wanted) {
     long bytes = head.getBytes();
@@ -375,22 +379,39 @@ public final class DurableLog {
     // Keeps a margin below the needed index, since a restarted replica's commit index is behind its
     // log.
     long margin = (long) Math.ceil((double) count * host.settings.keptLogBytes() / bytes);
-    long needed = fillsTheDisk() ? last() : Math.min(last(), wanted);
+    long needed = Math.min(last(), wanted);
     trimUpTo(Math.min(flushed, needed - margin));
   }
 
+  /**
+   * Gives up this group's share of the entries, if the logs exceed the disk's {@link LogBudget}.
+   * Returns whether more must go once the state has been flushed beyond this index.
+   */
+  public boolean trimToTheBudget(long flushed) {
+    long bytes = head.getBytes();
+    long least = host.settings.keptLogBytes() / MAX_SHRINKING;
+    if (bytes <= 2 * least) {
+      return false;
+    }
+    LogBudget budget = host.disk.logBudget();
+    if (!budget.isExceeded()) {
+      return false;
+    }
+    double share = (double) Math.max(least, budget.shareOf(bytes)) / bytes;
+    long index = last() - (long) Math.ceil(share * (last() - floor()));
+    trimUpTo(Math.min(flushed, index));
+    return index > floor();
+  }
+
   public boolean isTooLong() {
-    return outgrowsTheState() || fillsTheDisk();
+    return outgrowsTheState()
+        || (head.getBytes() > host.settings.keptLogBytes() && host.disk.logBudget().isExceeded());
   }
 
   /** Whether a copy of the state would cost less than sending this log. */
   public boolean outgrowsTheState() {
     long bytes = head.getBytes();
     return bytes > MIN_GROWTH * host.settings.keptLogBytes() && bytes > host.disk.roomForLog(group);
-  }
-
-  private boolean fillsTheDisk() {
-    return head.getBytes() > host.disk.spareBytes();
   }
 
   public void trimUpTo(long index) {
