@@ -205,6 +205,11 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean lacksData() {
+    return !retired && (replica == null || replica.lacksData());
+  }
+
+  @Override
   public boolean lacksRoom() {
     return replica != null && !retired && replica.lacksRoom();
   }

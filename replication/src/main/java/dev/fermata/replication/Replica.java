@@ -421,9 +421,16 @@ final class Replica<C extends MessageLite, R> implements Guard.Owner {
     return leader() != null && state.lacksMissedEntries() && !copies.isOutOfDate();
   }
 
+  boolean lacksData() {
+    return !log.isProven() || needsCopy() || filling.lacksRoom();
+  }
+
   boolean lacksRoom() {
-    boolean needsCopy = copies.isOutOfDate() || state.store().isUnreadable();
-    return !stopped && (needsCopy ? copies.lacksRoom() : filling.lacksRoom());
+    return !stopped && (needsCopy() ? copies.lacksRoom() : filling.lacksRoom());
+  }
+
+  private boolean needsCopy() {
+    return copies.isOutOfDate() || state.store().isUnreadable();
   }
 
   /** An election comes before any copy, so what it needs must never be hidden by one. */

@@ -143,6 +143,11 @@ public interface Log<C, R> {
     return false;
   }
 
+  /** Whether this replica's disk is not proven, or it needs a copy of the state. Cheap. */
+  default boolean lacksData() {
+    return false;
+  }
+
   /** Whether this replica is getting or applying the entries that it missed while down. Cheap. */
   default boolean isCatchingUp() {
     return false;

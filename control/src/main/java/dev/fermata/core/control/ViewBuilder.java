@@ -131,6 +131,7 @@ final class ViewBuilder {
           .setZone(reported.getZone())
           .setLanes(reported.getLanes())
           .setWarming(reported.getWarming())
+          .setLacksData(reported.getLacksData())
           .setMachine(reported.getMachine())
           .clearGroupsWithoutRoom()
           .addAllGroupsWithoutRoom(reported.getGroupsWithoutRoomList())

@@ -309,6 +309,10 @@ public final class LocalReplicas {
     }
     localReplicas.values().forEach(it -> it.reconciler().tick(it.log(), stopping));
     noteCatchingUp();
+    nodeState.noteLackOfData(
+        lane,
+        localReplicas.entrySet().stream()
+            .anyMatch(it -> it.getValue().log().lacksData() && votesIn(it.getKey())));
     localReplicas.forEach((group, localReplica) -> explainIfLeaderless(group, localReplica.log()));
     localReplicas.forEach(
         (group, it) -> nodeState.noteRoom(group, it.log().lacksRoom(), loop.millis()));
@@ -317,6 +321,12 @@ public final class LocalReplicas {
       localReplicas.forEach((group, it) -> nodeState.diskUse.measure(group, it.log()));
       nodeState.diskUse.noteSpare(logs.spareBytes());
     }
+  }
+
+  private boolean votesIn(int group) {
+    var view = nodeState.view();
+    return group < view.getGroupsCount()
+        && Settling.votersOf(view.getGroups(group)).anyMatch(nodeState.self().getNode()::equals);
   }
 
   private void noteCatchingUp() {

@@ -203,6 +203,7 @@ public final class Membership {
     nodeState.routing().monitor().measured(measurements);
     var self = nodeState.settings().self().toBuilder().setWarming(nodeState.isStarting());
     self.setCallsEnded(nodeState.hasEndedItsCalls()).setTokenStore(tokenStore != null);
+    self.setLacksData(nodeState.lacksData());
     self.setMachine(machine).addAllGroupsWithoutRoom(nodeState.groupsWithoutRoom(loop.millis()));
     var heartbeat =
         Heartbeat.newBuilder()

@@ -70,6 +70,7 @@ public final class NodeState {
   private final Set<Integer> lanesWithoutCalls = ConcurrentHashMap.newKeySet();
 
   private final Set<Integer> lanesCatchingUp = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> lanesLackingData = ConcurrentHashMap.newKeySet();
 
   private volatile NodeRecord saved;
   private volatile View unsaved = View.getDefaultInstance();
@@ -317,6 +318,19 @@ public final class NodeState {
    */
   public void setWarming(boolean warming) {
     this.warming = warming;
+  }
+
+  void noteLackOfData(int lane, boolean lacksData) {
+    if (lacksData) {
+      lanesLackingData.add(lane);
+    } else {
+      lanesLackingData.remove(lane);
+    }
+  }
+
+  /** Whether one of this node's voting replicas cannot stand in for another. */
+  boolean lacksData() {
+    return !lanesLackingData.isEmpty();
   }
 
   void noteCatchingUp(int lane, boolean isCatchingUp) {

@@ -66,6 +66,8 @@ final class Settling {
         reasons.add(node.getId() + " is down");
       } else if (node.getWarming()) {
         reasons.add(node.getId() + " is warming up");
+      } else if (node.getLacksData()) {
+        reasons.add(node.getId() + " has a replica that is still being filled or proven");
       } else if (node.hasSlow()) {
         reasons.add(node.getId() + " is set aside as slow");
       }
@@ -82,7 +84,7 @@ final class Settling {
     return List.copyOf(reasons);
   }
 
-  private static Stream<String> votersOf(GroupInfo group) {
+  static Stream<String> votersOf(GroupInfo group) {
     return group.getReplicasList().stream().filter(node -> !group.getJoiningList().contains(node));
   }
 }

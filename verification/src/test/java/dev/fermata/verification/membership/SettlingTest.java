@@ -4,7 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.ClusterOverview;
+import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.GroupInfo;
+import dev.fermata.core.schema.Status;
+import dev.fermata.replication.host.Settings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,38 @@ class SettlingTest {
     NODES.forEach(node -> assertThat(whyUnsettled(node)).isNotEmpty());
     fleet.scheduler.runFor(7_000);
     NODES.forEach(node -> assertThat(whyUnsettled(node)).isEmpty());
+  }
+
+  /** Only the shard with data finds no room, and the blank node is not its preferred leader. */
+  @Test
+  void noNodeSaysSettledWhileAVoterIsEmpty() {
+    fleet = new Fleet(1, 0);
+    fleet.replication = Settings.TINY;
+    NODES.forEach(fleet::add);
+    Region.valueOf(fleet.found("n1", 1, 3));
+    fleet.awaitRest();
+    var put = "{'put':[{'channel':'c','key':'k%d','tuple':{'text':'%s'}}]}".replace('\'', '"');
+    for (int i = 0; i < 30; i++) {
+      var id = "t" + i;
+      var body = ByteString.copyFromUtf8(put.formatted(i, "x".repeat(10_000)));
+      fleet.<Outcome<Status>>await(
+          then -> fleet.node("n1").lane(0).clientService().transact(id, body, then));
+    }
+    var leaders = fleet.view().getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
+    var blank = NODES.stream().filter(it -> !leaders.contains(it)).findFirst().orElseThrow();
+    fleet.scheduler.runFor(10_000);
+    fleet.wipe(blank);
+    fleet.machines.get(blank).disk.setCapacityBytes(100_000);
+    fleet.start(blank);
+    fleet.scheduler.runFor(60_000);
+    assertThat(whyUnsettled(leaders.getFirst()))
+        .singleElement()
+        .asString()
+        .startsWith(blank + " has a replica");
+
+    fleet.machines.get(blank).disk.setCapacityBytes(Long.MAX_VALUE);
+    fleet.scheduler.runFor(60_000);
+    fleet.awaitThat("it has settled", () -> whyUnsettled(leaders.getFirst()).isEmpty());
   }
 
   private List<String> whyUnsettled(String node) {
