@@ -9,6 +9,8 @@ import dev.fermata.replication.schema.Envelope;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Crashes leaders and cuts the power while every disk is slow and one replica is cut off. Writes
@@ -28,6 +30,21 @@ class SlowSyncsTest {
     var failures = failuresWith(Settings.DEFAULT.without(Rule.LEADER_COUNTS_ONLY_SYNCED));
 
     assertThat(failures.anyMatch(it -> it.endsWith("lost write"))).isTrue();
+  }
+
+  @ParameterizedTest(name = "syncs of {0} and {1} ms")
+  @CsvSource({"1000, 1000", "2000, 2000", "1, 2400", "2400, 2400"})
+  void aMajorityWithVerySlowDisksElectsALeader(int oneMillis, int otherMillis) {
+    var s = new Script(3, Settings.DEFAULT);
+    s.b.disk.setSyncMillis(oneMillis);
+    s.c.disk.setSyncMillis(otherMillis);
+    s.keepWriting(100);
+    s.runFor(10_000);
+    s.a.stop(MemoryDisk::crash);
+    long acked = s.highestAcked;
+
+    assertThat(s.runUntil(() -> s.highestAcked > acked, 120_000)).isTrue();
+    assertThat(s.failures).isEmpty();
   }
 
   private static Stream<String> failuresWith(Settings settings) {

@@ -71,14 +71,16 @@ final class EngineTasks implements RaftNodeExecutor {
   /**
    * The election timeout, with jitter and backoff. It is short at first, for a quick failover, and
    * grows with failed rounds so that an election can finish on a slow network or slow disks. A vote
-   * takes two syncs in sequence, and a pre-vote takes none.
+   * takes two syncs in sequence, each of which may wait behind another, and a pre-vote takes none.
+   * So it grows until it has time for four syncs on the slowest disk that does not count as hung.
    */
   private long electionMillis() {
     long base = ELECTION_MILLIS / TIME_SCALE;
+    long maxFactor = Math.ceilDiv(4 * host.timings.raft().diskStallMillis, base);
     boolean campaigning = log.vote().equals(host.self) && !log.isTermDurable();
     long factor =
         campaigning
-            ? 1L << Math.min(log.term() - termOfLastLeader, 4)
+            ? Math.min(1L << Math.min(log.term() - termOfLastLeader, Integer.SIZE), maxFactor)
             : 1 + Math.min(attempts++ / 4, 4);
     return factor * host.loop.random().nextLong(base, 2 * base);
   }
