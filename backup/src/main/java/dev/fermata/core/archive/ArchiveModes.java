@@ -17,6 +17,16 @@ public final class ArchiveModes {
     return settings.getState() != State.OFF && settings.getMode() != Mode.BACKUP;
   }
 
+  /**
+   * Whether these settings alone do not show that the archive is no standby, and has ceased to be
+   * one.
+   */
+  static boolean mayHoldOutput(ArchiveSettings settings) {
+    return settings.getState() != State.OFF
+        && !settings.getNeverStandby()
+        && settings.getReleasedSince() != settings.getSince();
+  }
+
   public static boolean isUnchosen(ArchiveSettings settings) {
     return settings.getState() == State.RUNNING && settings.getMode() == Mode.UNCHOSEN;
   }

@@ -1,6 +1,7 @@
 package dev.fermata.core.archive;
 
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.port.timing.ShardTimings;
@@ -13,6 +14,7 @@ import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
 import dev.fermata.core.schema.ArchiveSettings;
 import dev.fermata.core.schema.ArchiveSettings.State;
+import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
@@ -56,6 +58,9 @@ final class Cutter {
 
   /** Each cut is a file in one folder, and ext4 indexes only about 30 million of such names. */
   private static final long MAX_KEPT_CUTS = 20_000_000;
+
+  /** An earlier control group would take the record of a release for a change of the settings. */
+  private static final int RELEASE_FORMAT = 12;
 
   private final Router router;
   private final Loop loop;
@@ -372,11 +377,11 @@ final class Cutter {
       var formats = draft.getShardsList().stream().mapToInt(ShardCut::getFormat);
       draft.getManifestBuilder().setFormat(formats.reduce(view.getRequiredFormat(), Math::max));
       var cut = draft.build();
-      use(archive -> archive.append(cut), created -> onAppended(cut, created));
+      use(archive -> archive.append(cut), created -> onAppended(cut, opened, created));
     }
   }
 
-  private void onAppended(ArchiveCut cut, boolean created) {
+  private void onAppended(ArchiveCut cut, List<ArchiveResponse> opened, boolean created) {
     if (!created) {
       latest = null;
       end("another writer was first");
@@ -389,7 +394,27 @@ final class Cutter {
       scrubAtMillis = beganAtMillis + settings.getCutMillis(); // Flushes do not speed it up.
       scrubber.step(settings.getUrl(), cut);
     }
+    if (opened.stream().noneMatch(ArchiveResponse::getHoldsOutput)) {
+      tellOfTheRelease();
+    }
     end("");
+  }
+
+  /**
+   * Records in the view that a former standby holds nothing any more. Each lane would otherwise
+   * have to ask shard 0 for that after its start, and answer nothing meanwhile.
+   */
+  private void tellOfTheRelease() {
+    if (ArchiveModes.mayHoldOutput(settings)
+        && !ArchiveModes.isStandby(settings)
+        && settings.getState() == State.RUNNING
+        && !host.mark().hasRule()
+        && Formats.isOn(RELEASE_FORMAT, router.view())) {
+      var released = settings.toBuilder().setReleasedSince(settings.getSince());
+      requests.add(
+          ControlRequests.control(
+              router, ControlRequest.newBuilder().setArchive(released), _ -> {}));
+    }
   }
 
   /** Goes on once every shard has answered, unless one has a problem. */

@@ -6,7 +6,6 @@ import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ArchiveRequest;
 import dev.fermata.core.schema.ArchiveResponse;
-import dev.fermata.core.schema.ArchiveSettings.State;
 import dev.fermata.core.schema.Request;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -76,10 +75,9 @@ final class Flushes {
   /** Whether all that this lane has heard of a standby is known to be out of date. */
   boolean rulesOutAStandby() {
     var settings = router.view().getArchive();
-    boolean mayHaveBeenOne = settings.getState() != State.OFF && !settings.getNeverStandby();
     return !ArchiveModes.isStandby(settings)
         && router.heldResponses() == settled.heldResponses
-        && !(mayHaveBeenOne && settings.getSince() > settled.settingsSince);
+        && !(ArchiveModes.mayHoldOutput(settings) && settings.getSince() > settled.settingsSince);
   }
 
   void close() {

@@ -313,7 +313,11 @@ final class ViewBuilder {
   /** Changes the archive's settings. Returns the reason for a refusal, or null. */
   @Nullable String setArchive(ArchiveSettings asked) {
     var present = next.getArchive();
-    if (asked.toBuilder().setSince(present.getSince()).build().equals(present)) {
+    var unchanged = asked.toBuilder().setSince(present.getSince());
+    if (unchanged.setReleasedSince(present.getReleasedSince()).build().equals(present)) {
+      if (asked.getReleasedSince() == present.getSince()) {
+        next.setArchive(unchanged.setReleasedSince(present.getSince()));
+      }
       return null;
     }
     if (present.getState() == ArchiveSettings.State.FENCED) {

@@ -270,6 +270,25 @@ class ArchiveModesTest {
         .contains("it waits for piece 0");
   }
 
+  @Test
+  void aRestartedNodeOfAFormerStandbyAnswersWithoutAskingShardZero() {
+    var old = Region.archived(1, outside, _ -> {});
+    Region.valueOf(old.startArchive(it -> it.setMode(Mode.BACKUP)));
+    old.fleet.scheduler.runFor(10_000);
+    var node = leaderOfNeither(old, Groups.ofShard(0), Groups.ofShard(0));
+    old.fleet.kill(node);
+    old.fleet.start(node);
+    old.fleet.scheduler.runFor(3_000);
+    assertThat(old.fleet.node(node).lane(0).standbyGate().isOpen()).isTrue();
+
+    Region.valueOf(old.startArchive(it -> it.setMode(Mode.STANDBY)));
+    old.fleet.scheduler.runFor(10_000);
+    old.store.setFull(true);
+    Region.valueOf(old.startArchive(it -> it.setMode(Mode.BACKUP)));
+    old.fleet.scheduler.runFor(3_000);
+    assertThat(old.fleet.node(node).lane(0).standbyGate().isOpen()).as("until the archive knows").isFalse();
+  }
+
   private static String leaderOfNeither(Region region, int group, int other) {
     return Stream.of("n1", "n2", "n3")
         .filter(
