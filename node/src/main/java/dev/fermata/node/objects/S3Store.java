@@ -38,8 +38,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Store implements ObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
 
-  private static final int FORBIDDEN = 403;
-  private static final int PRECONDITION_FAILED = 412;
+  static final int PRECONDITION_FAILED = 412;
+  private static final int SERVER_ERROR = 500;
   private static final int MAX_KEYS_IN_A_PAGE = 1_000;
 
   /** Enough to show whether the service lists in order. */
@@ -51,6 +51,8 @@ final class S3Store implements ObjectStore {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(10);
   private static final Duration MAX_REQUEST_TIME = Duration.ofMinutes(1);
 
+  private static final Duration AFTER_A_REFUSAL = Duration.ofMinutes(1);
+
   private final S3Client client;
   private final String bucket;
   private final String prefix;
@@ -59,6 +61,9 @@ final class S3Store implements ObjectStore {
 
   /** Whether it has refused to delete a version. Its owner may want that, as with Object Lock. */
   private volatile boolean keepsVersions;
+
+  /** A refusal may pass, so versions are left alone only until then. */
+  private volatile long triesVersionsAtNanos = System.nanoTime();
 
   /**
    * @param prefix empty, or ends with '/'
@@ -85,6 +90,7 @@ final class S3Store implements ObjectStore {
                 // A hidden retry of a conditional write would lose to its own first try.
                 it ->
                     it.retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(new CloseAfterRefusal())
                         .apiCallTimeout(MAX_REQUEST_TIME));
     if (endpoint != null) {
       builder.endpointOverride(endpoint).forcePathStyle(true);
@@ -185,13 +191,16 @@ final class S3Store implements ObjectStore {
   public void delete(String name) {
     var key = prefix + name;
     var deleted = call(() -> client.deleteObject(it -> it.bucket(bucket).key(key)));
-    if (deleted.versionId() != null && !keepsVersions) {
-      call(() -> deleteVersions(key));
+    if (deleted.versionId() != null && System.nanoTime() - triesVersionsAtNanos >= 0) {
+      deleteVersions(key);
     }
   }
 
-  /** The markers that hide the versions go last, so that none of them comes back. */
-  private boolean deleteVersions(String key) {
+  /**
+   * The markers that hide the versions go last, so that none of them comes back. A failure fails no
+   * deletion, since the object is hidden already, and services differ in how they refuse.
+   */
+  private void deleteVersions(String key) {
     try {
       var versions = new ArrayList<String>();
       var markers = new ArrayList<String>();
@@ -206,17 +215,23 @@ final class S3Store implements ObjectStore {
       for (var version : Stream.concat(versions.stream(), markers.stream()).toList()) {
         client.deleteObject(it -> it.bucket(bucket).key(key).versionId(version));
       }
-    } catch (S3Exception e) {
-      if (e.statusCode() != FORBIDDEN) {
-        throw e;
+    } catch (SdkException e) {
+      if (e instanceof S3Exception refusal && refusal.statusCode() < SERVER_ERROR) {
+        triesVersionsAtNanos = System.nanoTime() + AFTER_A_REFUSAL.toNanos();
       }
+      warnOfVersions(e);
+    }
+  }
+
+  private void warnOfVersions(SdkException cause) {
+    if (!keepsVersions) {
       keepsVersions = true;
       LOG.warn(
-          "s3://{}/{} keeps the versions of deleted objects, since this node may not list or delete them. Give it those rights, or give the bucket a rule that expires noncurrent versions",
+          "s3://{}/{} keeps the versions of deleted objects, since this node may not list or delete them. Give it those rights, or give the bucket a rule that expires noncurrent versions. {}",
           bucket,
-          prefix);
+          prefix,
+          cause.getMessage());
     }
-    return true;
   }
 
   /** Tries a write that must be refused, since some services know only the other condition. */

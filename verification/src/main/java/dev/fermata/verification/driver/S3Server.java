@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
-/** A real S3 server for tests: SeaweedFS, on the loopback address. */
+/** A real S3 server for tests, on the loopback address: SeaweedFS, or MinIO. */
 public final class S3Server implements AutoCloseable {
   /** With these system properties, the SDK looks nowhere else for credentials. */
   private static final Map<String, String> PROPERTIES =
@@ -39,8 +39,16 @@ public final class S3Server implements AutoCloseable {
   private final int port;
 
   public static boolean isInstalled() {
+    return isOnThePath("weed");
+  }
+
+  public static boolean isMinioInstalled() {
+    return isOnThePath("minio");
+  }
+
+  private static boolean isOnThePath(String program) {
     return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "weed")));
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
   /** Starts a server, gives this JVM its credentials, and returns once it takes writes. */
@@ -79,6 +87,37 @@ public final class S3Server implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
     var probe = StoreClients.open(url("probe"));
     Await.require("SeaweedFS, whose log is in " + folder, () -> takesWrites(probe));
+  }
+
+  private S3Server(Process process, int port) {
+    this.process = process;
+    this.port = port;
+  }
+
+  /** Like the constructor, but starts MinIO. */
+  public static S3Server minio(Path folder) throws IOException {
+    PROPERTIES.forEach(System::setProperty);
+    Files.createDirectories(folder.resolve("data/bucket"));
+    int port =
+        ThreadLocalRandom.current()
+            .ints(FIRST_PORT, FIRST_PORT + PORTS)
+            .filter(S3Server::isFree)
+            .findFirst()
+            .orElseThrow();
+    var builder =
+        new ProcessBuilder(
+                "minio", "server", "--certs-dir=certs", "--address=127.0.0.1:" + port, "data")
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("minio.log").toFile());
+    builder.environment().put("MINIO_ROOT_USER", PROPERTIES.get("aws.accessKeyId"));
+    builder.environment().put("MINIO_ROOT_PASSWORD", PROPERTIES.get("aws.secretAccessKey"));
+    builder.environment().putAll(Map.of("MINIO_BROWSER", "off", "MINIO_UPDATE", "off"));
+    var server = new S3Server(builder.start(), port);
+    Runtime.getRuntime().addShutdownHook(new Thread(server.process::destroyForcibly));
+    var probe = StoreClients.open(server.url("probe"));
+    Await.require("MinIO, whose log is in " + folder, () -> takesWrites(probe));
+    return server;
   }
 
   public String url(String prefix) {
