@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Leads one shard: dispatches each request to the space, the home, the JAR store or the backup. */
 final class ShardLeader implements Server {
+  /** A shard whose space gets a command this often needs none just for trimming. */
+  private static final long TRIM_SLACK_MILLIS = 10_000;
+
   private static final int TICKS_BETWEEN_REPORTS = 10;
 
   private final Shard shard;
@@ -44,6 +47,7 @@ final class ShardLeader implements Server {
   private final Server front;
   private final Loop.Timer ticker;
   private @Nullable ArchiveLeader archive;
+  private boolean isTrimming;
   private long ticks;
   private boolean hasLoggedRetention;
 
@@ -245,6 +249,18 @@ final class ShardLeader implements Server {
     }
   }
 
+  /**
+   * Only a command for the space trims its changes, so a quiet shard logs one that does no more.
+   */
+  private void trimChangesIfQuiet() {
+    var recent = shard.space.recent;
+    if (!isTrimming && recent.archive.isOn() && recent.isTrimDue(term.now() - TRIM_SLACK_MILLIS)) {
+      isTrimming = true;
+      var command = SpaceCommand.newBuilder().setRetainChanges(shard.settings.changes());
+      term.propose(command.build(), _ -> isTrimming = false);
+    }
+  }
+
   private void tick() {
     logChangeRetention();
     gate.tick();
@@ -252,6 +268,7 @@ final class ShardLeader implements Server {
       home.tick();
       strayTickets.tick();
       idExpiry.tick();
+      trimChangesIfQuiet();
     } else {
       home.tickReadOnly();
     }

@@ -124,18 +124,22 @@ public final class DeltaArchive {
 
   /** Drops the oldest segments that are beyond the retention at this shard time. */
   void trim(long time) {
-    for (int i = 0; i < MAX_DROPS_PER_COMMAND && state.getFirst() < end(); i++) {
-      if (oldest == null) {
-        var record = requireNonNull(store.get(Tables.SUMMARIES.and(state.getFirst()).bytes()));
-        oldest = Stored.parse(SegmentSummary.parser(), record);
-      }
-      long maxBytes = retention().getMaxBytes();
-      if (time - oldest.getTime() <= retention().getMillis()
-          && (maxBytes == 0 || state.getBytes() <= maxBytes)) {
-        return;
-      }
-      dropFirst(oldest);
+    for (int i = 0; i < MAX_DROPS_PER_COMMAND && isTrimDue(time); i++) {
+      dropFirst(requireNonNull(oldest));
     }
+  }
+
+  boolean isTrimDue(long time) {
+    if (state.getFirst() >= end()) {
+      return false;
+    }
+    if (oldest == null) {
+      var record = requireNonNull(store.get(Tables.SUMMARIES.and(state.getFirst()).bytes()));
+      oldest = Stored.parse(SegmentSummary.parser(), record);
+    }
+    long maxBytes = retention().getMaxBytes();
+    return time - oldest.getTime() > retention().getMillis()
+        || (maxBytes != 0 && state.getBytes() > maxBytes);
   }
 
   void save() {

@@ -363,6 +363,15 @@ public final class RecentDeltas {
     return kept.build();
   }
 
+  /** Whether a command at this time would retire or delete any changes. */
+  public boolean isTrimDue(long time) {
+    long before = time - ShardTimings.KEEP_DELTAS_MILLIS;
+    return archive.isTrimDue(time)
+        || (segments.isEmpty()
+            ? !open.isEmpty() && openTime < before
+            : segments.getFirst().summary.getTime() < before);
+  }
+
   void trim(long time) {
     if (!open.isEmpty()
         && time / ShardTimings.SEGMENT_MILLIS != openTime / ShardTimings.SEGMENT_MILLIS) {
