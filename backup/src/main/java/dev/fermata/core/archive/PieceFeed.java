@@ -116,7 +116,7 @@ public final class PieceFeed {
     var at = progress.getBookmark();
     boolean inTail = at.getStage() == Stage.TAIL;
     boolean beyond = at.hasPosition() && isBefore(Archive.positionOf(goal), at.getPosition());
-    if (isClosed(at) || (!closes && (inTail || beyond))) {
+    if (isClosed(at) || (!closes && (inTail || beyond || progress.getBeingClosed()))) {
       return null;
     }
     if (!leadsTo(at, goal) || (inTail && at.getCut() < goal.getNumber())) {

@@ -20,6 +20,9 @@ public final class RestoreLeader implements Server {
   private static final int CLEARED_AT_ONCE = 256;
   private static final int CLEARING_COMMANDS = 16;
 
+  /** A shard follows its archive again this long after a restore was interrupted. */
+  private static final long CLOSER_PATIENCE_MILLIS = 120_000;
+
   /** An empty piece that only a shard which has all of its pieces acknowledges. */
   static final Piece AFTER_THE_LAST = Piece.newBuilder().setNumber(RestoreProgress.ALL - 1).build();
 
@@ -29,6 +32,7 @@ public final class RestoreLeader implements Server {
   private final Loop loop;
   private final Loop.Timer ticker;
   private boolean closed;
+  private long beingClosedUntilMillis = Long.MIN_VALUE;
 
   /** Calls {@code open} once every shard is loaded. */
   public RestoreLeader(
@@ -71,6 +75,9 @@ public final class RestoreLeader implements Server {
     if (request.hasCensus()) {
       reply.accept(response.setCensus(Census.getDefaultInstance()).build());
     } else if (request.getBackup().hasLoad()) {
+      if (request.getBackup().getCloses()) {
+        beingClosedUntilMillis = loop.millis() + CLOSER_PATIENCE_MILLIS;
+      }
       load(request.getBackup().getLoad(), it -> reply.accept(response.setBackup(it).build()));
     }
   }
@@ -120,6 +127,9 @@ public final class RestoreLeader implements Server {
   }
 
   private BackupResponse report() {
-    return BackupResponse.newBuilder().setProgress(progress.report()).build();
+    return BackupResponse.newBuilder()
+        .setProgress(
+            progress.report().toBuilder().setBeingClosed(loop.millis() < beingClosedUntilMillis))
+        .build();
   }
 }

@@ -130,7 +130,7 @@ public final class ArchiveRestore extends Restore {
 
   /** Refuses a promotion of this standby that would lose commits, or could not be finished. */
   void requirePromotable(Client client, String heir) {
-    var bookmarks = bookmarks(client);
+    var bookmarks = bookmarks(client, /* closes= */ false);
     var latest = archive.latest();
     Promotion.requireOpenTo(heir, latest);
     goal = archive.restorable(latest);
@@ -200,9 +200,13 @@ public final class ArchiveRestore extends Restore {
 
   @Override
   public void load(Client client, boolean lastState, LongConsumer progress) throws IOException {
+    var bookmarks = bookmarks(client, /* closes= */ true);
     if (!chosen) {
-      var bookmarks = bookmarks(client);
-      requireNoneAhead(bookmarks, archive.latest());
+      var latest = archive.latest();
+      requireNoneAhead(bookmarks, latest);
+      if (bookmarks.stream().anyMatch(Bookmark::hasPosition)) {
+        goal = archive.restorable(latest); // No command that follows has got beyond it.
+      }
     }
     feed(client, Piece.newBuilder().setLastState(lastState).build(), progress);
   }
@@ -211,13 +215,14 @@ public final class ArchiveRestore extends Restore {
     feed(client, Promotion.CLOSING, _ -> {});
   }
 
-  private Collection<Bookmark> bookmarks(Client client) {
+  /** With {@code closes}, it also stops the commands that keep this cluster following. */
+  private Collection<Bookmark> bookmarks(Client client, boolean closes) {
     var bookmarks = new ConcurrentLinkedQueue<Bookmark>();
     var steps = new Steps(client);
     onShards(
         client.cluster().path("shards").size(),
         shard -> {
-          var probe = Steps.on(shard).setLoad(reader.feed(shard).probe());
+          var probe = Steps.on(shard).setLoad(reader.feed(shard).probe()).setCloses(closes);
           bookmarks.add(steps.take(probe).getProgress().getBookmark());
         });
     return bookmarks;
@@ -250,7 +255,8 @@ public final class ArchiveRestore extends Restore {
         shard -> {
           var feed = reader.feed(shard);
           for (var piece = feed.probe(); piece != null; ) {
-            var progress = steps.take(Steps.on(shard).setLoad(piece)).getProgress();
+            var step = Steps.on(shard).setLoad(piece).setCloses(closing != null);
+            var progress = steps.take(step).getProgress();
             meter.accept(piece.getSerializedSize());
             requireOpenOrAtGoal(progress.getBookmark(), closing != null);
             piece = feed.next(progress, goal, closing);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
@@ -13,6 +14,7 @@ import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
 import dev.fermata.core.schema.ControlRequest;
 import dev.fermata.core.schema.ControlResponse;
+import dev.fermata.core.schema.LoadProgress;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
@@ -20,6 +22,7 @@ import dev.fermata.core.tuple.Json;
 import dev.fermata.core.view.ControlRequests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -286,7 +289,32 @@ class ArchiveModesTest {
     old.store.setFull(true);
     Region.valueOf(old.startArchive(it -> it.setMode(Mode.BACKUP)));
     old.fleet.scheduler.runFor(3_000);
-    assertThat(old.fleet.node(node).lane(0).standbyGate().isOpen()).as("until the archive knows").isFalse();
+    assertThat(old.fleet.node(node).lane(0).standbyGate().isOpen())
+        .as("until the archive knows")
+        .isFalse();
+  }
+
+  /** The follower would otherwise lead the shard beyond the restore's goal, again and again. */
+  @Test
+  void aFollowerLeavesAShardAloneWhileARestoreIsAtWork() {
+    var old = Region.archived(1, outside, _ -> {});
+    var heir = Region.standby(2, outside);
+    var feed = new ArchiveReader(old.archive).feed(0);
+    var probe = BackupRequest.newBuilder().setLoad(feed.probe());
+    Function<Boolean, LoadProgress> progress =
+        closes ->
+            heir.<BackupResponse>done(
+                    then -> heir.admin().backup(probe.setCloses(closes).build(), then))
+                .getProgress();
+    old.awaitCuts();
+    var goal = old.archive.latest();
+    assertThat(feed.next(progress.apply(false), goal, null)).isNotNull();
+
+    assertThat(feed.next(progress.apply(true), goal, Piece.getDefaultInstance())).isNotNull();
+    assertThat(feed.next(progress.apply(false), goal, null)).isNull();
+
+    heir.fleet.scheduler.runFor(180_000);
+    assertThat(feed.next(progress.apply(false), goal, null)).isNotNull();
   }
 
   private static String leaderOfNeither(Region region, int group, int other) {
