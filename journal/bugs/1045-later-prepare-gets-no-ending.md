@@ -19,6 +19,9 @@ The fix left to try is to end them from there. A promotion does just that, but a
 
 That holds only for [a standby](../backup-or-standby.md), since no prepare waits for a backup. It was not built. It needs a replay of the later log to find the open prepares, and a flag, because a drill must not fence.
 
+**What an operator gets since release 0.7.** `restore --at` reads the rest of the archive, and lists each prepare from after its point whose ending no service has accepted (`LaterPrepares`). That needs no replay, since the log has each prepare and each answer.
+It does not say which ending is right, for the reason above. `RestoredPreparesTest.theOperatorGetsThosePreparesUntilTheOldClusterHasEndedThem` tests the list.
+
 **Test.** `RestoredPreparesTest.aPrepareFromAfterThatPointIsEnded`, which is expected to fail. The simulation demands such endings only after a promotion.
 
 A second model has tried to refute this page's argument: [its verdict](../limits/second-reading.md).

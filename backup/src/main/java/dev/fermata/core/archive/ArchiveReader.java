@@ -1,5 +1,6 @@
 package dev.fermata.core.archive;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.ArchivedImage;
@@ -8,11 +9,14 @@ import dev.fermata.core.schema.LogSpan;
 import dev.fermata.core.schema.Piece;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Reads an archive for a restore or a check. Its feeds may be used on a thread each. */
 public final class ArchiveReader {
   /** All shards read the same cuts, at about the same time. */
   private static final int CACHED_CUTS = 256;
+
+  private static final int CUTS_AHEAD = 32;
 
   private final Archive archive;
   private final Consumer<String> prefetch;
@@ -80,6 +84,35 @@ public final class ArchiveReader {
       progress.setPieces(piece.getNumber() + 1).setBookmark(piece.getBookmark());
     }
     return progress.build();
+  }
+
+  /**
+   * Visits the commands that all shards logged after one cut, up to the latest.
+   *
+   * @param known gets those of them that the first cut has all the same, in its tails
+   * @return false if the archive lacks a part of that log
+   */
+  public boolean readLogAfter(
+      ArchiveCut from, Consumer<ByteString> known, Consumer<ByteString> later) {
+    from.getShardsList()
+        .forEach(it -> open(it.getSpansList().getLast()).getTailList().forEach(known));
+    boolean isWhole = true;
+    long last = latest().getNumber();
+    for (long number = from.getNumber() + 1; number <= last; number++) {
+      LongStream.rangeClosed(number, Math.min(last, number + CUTS_AHEAD))
+          .forEach(this::prefetchCut);
+      try {
+        for (var part : cut(number).getShardsList()) {
+          isWhole &= !part.getRestarted();
+          for (var span : part.getSpansList()) {
+            open(span).getEntriesList().forEach(it -> it.getCommandsList().forEach(later));
+          }
+        }
+      } catch (ObjectStore.Damaged _) {
+        isWhole = false;
+      }
+    }
+    return isWhole;
   }
 
   ArchiveCut latest() {

@@ -6,6 +6,7 @@ import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.archive.PieceFeed;
 import dev.fermata.core.archive.Promotion;
+import dev.fermata.core.inspect.LaterPrepares;
 import dev.fermata.core.port.ObjectStore;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.BackupRequest;
@@ -114,6 +115,11 @@ public final class ArchiveRestore extends Restore {
       throw new IllegalArgumentException(
           "'" + point + "' is neither a position nor a time such as 2027-01-08T14:30:00Z.", e);
     }
+  }
+
+  /** The prepares that the archive's cluster made after the goal, and has not ended. */
+  LaterPrepares laterPrepares() {
+    return LaterPrepares.after(goal, reader);
   }
 
   /** Moves the goal on, if there are later cuts. Returns false if there never will be. */

@@ -4,6 +4,9 @@ import dev.fermata.cli.cluster.ReshardCommand;
 import dev.fermata.cli.options.Output;
 import dev.fermata.client.Client;
 import dev.fermata.core.backup.Backups;
+import dev.fermata.core.inspect.LaterPrepares;
+import dev.fermata.core.port.ObjectStore;
+import dev.fermata.core.tuple.Namespace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -121,6 +124,36 @@ public final class RestoreCommand implements Callable<Integer> {
         "Cluster %s is restored from %s, and serves.%n%s", id, origin, target.place());
     if (!lastState) {
       Output.tell(PAUSES);
+    }
+    if (at != null && restore instanceof ArchiveRestore archive) {
+      tellOfLaterPrepares(archive);
+    }
+  }
+
+  private static void tellOfLaterPrepares(ArchiveRestore archive) {
+    Output.tell(
+        "Reading the rest of the archive, for prepares that this cluster will never end...");
+    LaterPrepares later;
+    try {
+      later = archive.laterPrepares();
+    } catch (ObjectStore.Unavailable | ObjectStore.Damaged e) {
+      Output.tell("The restore is complete, but they cannot be listed. %s", e.getMessage());
+      return;
+    }
+    Output.tell(
+        later.open().isEmpty()
+            ? "It shows none."
+            : "Once the old cluster is gone for good, confirm or release these at their services:");
+    for (var prepare : later.open()) {
+      System.out.printf(
+          "Open prepare: %s/%s with the key %s, of the workflow %s%n",
+          Namespace.DEFAULT.label(prepare.service()),
+          prepare.operation(),
+          prepare.idempotencyKey(),
+          Namespace.DEFAULT.label(prepare.workflow()));
+    }
+    if (!later.isComplete()) {
+      Output.tell("The archive lacks a part of the later log, so there may be others.");
     }
   }
 }

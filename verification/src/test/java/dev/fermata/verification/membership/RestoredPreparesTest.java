@@ -2,9 +2,12 @@ package dev.fermata.verification.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.archive.ArchiveReader;
+import dev.fermata.core.inspect.LaterPrepares;
 import dev.fermata.core.schema.ArchiveCut;
 import dev.fermata.core.schema.Piece;
 import dev.fermata.verification.known.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The prepares of a cluster that went on after the point to which it is restored. */
@@ -30,6 +33,23 @@ class RestoredPreparesTest {
     restoredTo(earlier);
 
     assertThat(outside.posts).as("the prepare and its ending").hasSize(2);
+  }
+
+  @Test
+  void theOperatorGetsThosePreparesUntilTheOldClusterHasEndedThem() {
+    var earlier = old.archive.latest();
+    var reader = new ArchiveReader(old.archive);
+    prepare();
+    old.awaitCuts();
+    var key = outside.keysOf("w", "hold").getFirst();
+    assertThat(LaterPrepares.after(earlier, reader))
+        .isEqualTo(
+            new LaterPrepares(List.of(new LaterPrepares.Open("w", "bank", "hold", key)), true));
+    assertThat(LaterPrepares.after(old.archive.latest(), reader).open()).isEmpty();
+
+    old.fleet.scheduler.runFor(30_000);
+    assertThat(outside.posts).hasSize(2);
+    assertThat(LaterPrepares.after(earlier, reader).open()).isEmpty();
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The detached calls that tell a service what has become of an earlier one: that nobody waits for
  * it any more, or how a prepare ends.
  */
-final class Notices {
+public final class Notices {
   private static final ByteString EMPTY_OBJECT = ByteString.copyFromUtf8("{}");
 
   /** A body that is no JSON is passed on as a string, which can take six times its size. */
@@ -86,7 +86,8 @@ final class Notices {
     return ByteString.copyFromUtf8(text);
   }
 
-  static ByteString keyFor(ByteString call) {
+  /** The call that cancels this one, or that confirms or releases it. */
+  public static ByteString keyFor(ByteString call) {
     return ByteString.copyFrom(Digests.sha256(call).substring(16).toByteArray());
   }
 }
