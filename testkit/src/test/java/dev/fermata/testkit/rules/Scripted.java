@@ -1,5 +1,7 @@
 package dev.fermata.testkit.rules;
 
+import static dev.fermata.testkit.rules.Shop.STOCK;
+import static dev.fermata.testkit.rules.Shop.PRICES;
 import static dev.fermata.testkit.rules.Shop.APPROVALS;
 import static dev.fermata.testkit.rules.Shop.A_LAMP;
 import static dev.fermata.testkit.rules.Shop.INBOX;
@@ -58,14 +60,29 @@ final class Scripted {
   static final Operation<Text, Text> FETCH =
       Operation.<Text, Text>of("shop", "fetch", Text.class).method("GET");
 
+  private static final List<Step> OUTPUTS =
+      List.of(Step.MAIL, Step.LABEL, Step.PUBLISH, Step.AWAIT_POST);
+
+  /** An input that ends one of these cancels its timer. */
+  private static final List<Step> TIMED =
+      List.of(Step.AWAIT_LAMP, Step.AWAIT_MESSAGE, Step.AWAIT_TUPLE);
+
   private Scripted() {}
 
   @Workflow
   static List<String> follow(Flow flow, Script script) {
+    // If it had matched only stock, its outputs would have no dates, unless it was evicted.
+    flow.count(PRICES.at("none"));
     var got = new ArrayList<String>();
     var last = "";
     for (var step : script.steps()) {
+      if (!OUTPUTS.contains(step)) {
+        haveChecked(flow, "before " + got.size());
+      }
       var input = take(flow, script, step, new Text(got.size() + " " + last));
+      if (TIMED.contains(step)) {
+        haveChecked(flow, "after " + got.size());
+      }
       got.add(input);
       last = input.isEmpty() ? last : input;
     }
@@ -86,6 +103,15 @@ final class Scripted {
     while (flow.reserve(A_LAMP, 1, PATIENCE).isGranted()) {
       flow.label("status", "selling");
     }
+  }
+
+  /**
+   * A worker that has loaded a workflow checks its matches before a timer, a peek or a read-only
+   * call, and one that has kept it does so only after a new match. Both are right, but they notice a
+   * change at different times. This new match makes them notice it alike.
+   */
+  private static void haveChecked(Flow flow, String key) {
+    flow.count(STOCK.at(key));
   }
 
   private static String take(Flow flow, Script script, Step step, Text words) {

@@ -49,6 +49,11 @@ public final class Claims {
     return known != null && known.getClaim().getMin() >= copies;
   }
 
+  /** Whether an earlier match or timeout rests on this very pattern. */
+  boolean has(Pattern pattern) {
+    return byPattern.containsKey(pattern) || expiredWaits.has(pattern);
+  }
+
   public boolean hasUnchecked() {
     return unchecked;
   }

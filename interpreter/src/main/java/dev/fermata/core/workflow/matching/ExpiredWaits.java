@@ -92,6 +92,10 @@ final class ExpiredWaits {
     }
   }
 
+  boolean has(Pattern pattern) {
+    return byPattern.containsKey(pattern);
+  }
+
   List<Grounded> unconfirmed() {
     return unconfirmed;
   }

@@ -47,7 +47,7 @@ public final class OwnChannels {
   private final Staging notes = new Staging(new SizeEstimate());
 
   public OwnChannels(String workflow, boolean readOnly) {
-    pageCache = new PageCache(workflow, staging, readOnly);
+    pageCache = new PageCache(workflow, staging, claims, readOnly);
   }
 
   /** Until a read-only workflow has its snapshot, it waits for tuples as any other does. */

@@ -104,6 +104,7 @@ public final class PageCache {
 
   private final String workflow;
   private final Staging staging;
+  private final Claims claims;
   private Map<Pattern, Cursor> cursors = new HashMap<>();
   private final Map<Pattern, Cursor> cursorsOfFree = new HashMap<>(0);
   private Map<Pattern, Total> totals = new HashMap<>();
@@ -144,7 +145,8 @@ public final class PageCache {
    */
   private @Nullable Position pagesAt;
 
-  PageCache(String workflow, Staging staging, boolean readOnly) {
+  PageCache(String workflow, Staging staging, Claims claims, boolean readOnly) {
+    this.claims = claims;
     this.workflow = workflow;
     this.staging = staging;
     this.readOnly = readOnly;
@@ -575,12 +577,14 @@ public final class PageCache {
     return findOf(want.pattern())
         .setFreeOnly(freeOnly)
         .setAfter(cursor.next)
-        .setCopies(
-            copies > Limits.MAX_COPIES || (!allowsGuesses && Patterns.isExact(want.pattern()))
-                ? 0
-                : copies)
+        .setCopies(copies > Limits.MAX_COPIES || forbidsAGuessOf(want.pattern()) ? 0 : copies)
         .setTaker(steer ? workflow : "")
         .build();
+  }
+
+  /** A pattern has one claim, so a wrong guess would be held against its earlier matches too. */
+  private boolean forbidsAGuessOf(Pattern pattern) {
+    return Patterns.isExact(pattern) && (!allowsGuesses || claims.has(pattern));
   }
 
   private Find.Builder findOf(Pattern pattern) {
