@@ -1,5 +1,8 @@
 package dev.fermata.testkit.rules;
 
+import java.time.Duration;
+import static dev.fermata.testkit.rules.Shop.INBOX;
+import static dev.fermata.testkit.rules.Shop.APPROVALS;
 import static dev.fermata.testkit.rules.Shop.PRICES;
 import static dev.fermata.testkit.rules.Shop.TELL;
 
@@ -30,5 +33,15 @@ final class Waiters {
     var price = flow.read(PRICES.at(flow.read(PREFERRED).text()));
     flow.call(TELL, new Text("please approve " + price.cents()));
     return price.cents();
+  }
+
+  @Workflow
+  static boolean expire(Flow flow, Text input) {
+    var reply = input.text().equals("tuple") ? APPROVALS.take() : INBOX.next();
+    boolean isTimely = flow.await(reply, Duration.ofSeconds(4)).isPresent();
+    if (!isTimely) {
+      flow.call(TELL, new Text("too late"));
+    }
+    return isTimely;
   }
 }

@@ -108,6 +108,7 @@ class WorkersAgreeTest {
 
     private String state() {
       var status = run.status();
+      assertThat(status.getEnding().getDetail()).as("the script's failure").isEmpty();
       return status.getPaused().getReason()
           + status.getEnding().getReason()
           + status.getEnding().getResult().toStringUtf8()
