@@ -10,7 +10,8 @@ final class LookUps {
   record Order(String ref, int received) {}
 
   static final Channels<Order> ORDERS = Channels.named("orders", Order.class);
-  static final Operation<Order, Order> CHECK = Operation.of("gate", "check", Order.class).question();
+  static final Operation<Order, Order> CHECK =
+      Operation.of("gate", "check", Order.class).question();
 
   private LookUps() {}
 

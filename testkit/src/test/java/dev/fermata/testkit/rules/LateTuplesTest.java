@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** What a wait gets if its timeout passes while its workflow is paused, and its input comes later. */
+/**
+ * What a wait gets if its timeout passes while its workflow is paused, and its input comes later.
+ */
 @ParameterizedClass
 @EnumSource(Workers.class)
 class LateTuplesTest extends OnEachWorker {

@@ -1,13 +1,13 @@
 package dev.fermata.testkit.rules;
 
-import static dev.fermata.testkit.rules.Shop.STOCK;
-import static dev.fermata.testkit.rules.Shop.PRICES;
 import static dev.fermata.testkit.rules.Shop.APPROVALS;
 import static dev.fermata.testkit.rules.Shop.A_LAMP;
 import static dev.fermata.testkit.rules.Shop.INBOX;
 import static dev.fermata.testkit.rules.Shop.ORDERS;
 import static dev.fermata.testkit.rules.Shop.PRICE;
+import static dev.fermata.testkit.rules.Shop.PRICES;
 import static dev.fermata.testkit.rules.Shop.QUOTE;
+import static dev.fermata.testkit.rules.Shop.STOCK;
 import static dev.fermata.testkit.rules.Shop.TELL;
 
 import dev.fermata.api.Flow;
@@ -58,7 +58,7 @@ final class Scripted {
   static final Operation<Text, Text> APPROVE =
       Operation.<Text, Text>of("shop", "approve", Text.class).keyed();
   static final Operation<Text, Text> FETCH =
-      Operation.<Text, Text>of("shop", "fetch", Text.class).method("GET");
+      Operation.<Text, Text>of("shop", "fetch/{text}", Text.class).method("GET");
 
   private static final List<Step> OUTPUTS =
       List.of(Step.MAIL, Step.LABEL, Step.PUBLISH, Step.AWAIT_POST);
@@ -107,8 +107,8 @@ final class Scripted {
 
   /**
    * A worker that has loaded a workflow checks its matches before a timer, a peek or a read-only
-   * call, and one that has kept it does so only after a new match. Both are right, but they notice a
-   * change at different times. This new match makes them notice it alike.
+   * call, and one that has kept it does so only after a new match. Both are right, but they notice
+   * a change at different times. This new match makes them notice it alike.
    */
   private static void haveChecked(Flow flow, String key) {
     flow.count(STOCK.at(key));

@@ -1,8 +1,7 @@
 package dev.fermata.testkit.rules;
 
-import java.time.Duration;
-import static dev.fermata.testkit.rules.Shop.INBOX;
 import static dev.fermata.testkit.rules.Shop.APPROVALS;
+import static dev.fermata.testkit.rules.Shop.INBOX;
 import static dev.fermata.testkit.rules.Shop.PRICES;
 import static dev.fermata.testkit.rules.Shop.TELL;
 
@@ -11,6 +10,7 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import dev.fermata.testkit.rules.Shop.Text;
+import java.time.Duration;
 
 /** Programs that wait for a tuple after a review. */
 final class Waiters {
