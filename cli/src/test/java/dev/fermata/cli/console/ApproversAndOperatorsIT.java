@@ -119,6 +119,18 @@ class ApproversAndOperatorsIT {
   }
 
   @Test
+  void aDecisionThatIsEnteredAgainOnAFreshPageCountsOnceUnlessAnotherIsAskedFor() {
+    claim("twice", "eli", "1");
+    open("workflow?id=twice").shows("Send it a message");
+    decide("yes", "1").shows("approval 1");
+
+    open("workflow?id=twice").shows("Send it a message");
+    decide("yes", "1").shows("this very message already", "Its reply");
+    assertThat(client.inspect("twice").path("messages")).hasSize(1);
+    browser.click("Send it as a new message").shows("approval 2");
+  }
+
+  @Test
   void backShowsAListUnderItsOwnSearch() {
     claim("of-dana-late", "dana", "2027-03-01");
     claim("of-dana-soon", "dana", "2027-02-01");
