@@ -11,9 +11,9 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.service.DeedRules;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +36,8 @@ public final class DeedGate {
   private record Waiter(
       AwaitCut request, long ticket, long cameAtMillis, Consumer<ArchiveResponse> reply) {}
 
+  private record Grant(String workflow, long nonce) {}
+
   private record Answer(Waiter waiter, boolean archived, long waitedMillis) {}
 
   private final ArchiveLeader.Host host;
@@ -46,8 +48,11 @@ public final class DeedGate {
   /** Their calls count as in flight, so the home's limits on those bound this list. */
   private final List<Waiter> waiters = new ArrayList<>();
 
-  /** Those who need no cut any more, and wait for their services' rates. */
-  private final Set<Waiter> paced = new LinkedHashSet<>();
+  /**
+   * Those who need no cut any more, and wait for their services' rates. A sender that asks again
+   * shares the turn that its grant is waiting for, or its tries that have ended would get them all.
+   */
+  private final Map<Grant, List<Waiter>> paced = new LinkedHashMap<>();
 
   /** The answers that will share the next read index check. */
   private List<Answer> answers = new ArrayList<>();
@@ -100,7 +105,7 @@ public final class DeedGate {
    */
   void tick() {
     if (host.isReadOnly()) {
-      paced.forEach(waiter -> answer(waiter, false));
+      paced.values().forEach(sharing -> sharing.forEach(waiter -> answer(waiter, false)));
       paced.clear();
     }
     if (waiters.isEmpty()) {
@@ -128,14 +133,18 @@ public final class DeedGate {
 
   /** Calls that were held back would otherwise all leave at once. */
   private void release(Waiter waiter) {
-    paced.add(waiter);
-    host.pace(
-        callsOf(waiter),
-        () -> {
-          if (paced.remove(waiter)) {
-            letGo(waiter);
-          }
-        });
+    var grant = new Grant(waiter.request.getWorkflow(), waiter.request.getNonce());
+    var sharing = paced.computeIfAbsent(grant, _ -> new ArrayList<>(1));
+    sharing.add(waiter);
+    if (sharing.size() == 1) {
+      host.pace(
+          callsOf(waiter),
+          () -> {
+            if (paced.remove(grant, sharing)) {
+              sharing.forEach(this::letGo);
+            }
+          });
+    }
   }
 
   /** Until the log says this, a once call whose sender is lost gets another. */

@@ -216,6 +216,29 @@ public final class JsonText {
     return out.bytes();
   }
 
+  /** The value of a field, exactly as it was written. */
+  public String sourceOfField(int value) {
+    int from = text.indexOf(':', endOfString(place(value - 1))) + 1;
+    int at = from;
+    for (int depth = 0; depth > 0 || ",}".indexOf(text.charAt(at)) < 0; at++) {
+      switch (text.charAt(at)) {
+        case '"' -> at = endOfString(at + 1);
+        case '{', '[' -> depth++;
+        case '}', ']' -> depth--;
+        default -> {}
+      }
+    }
+    return text.substring(from, at).strip();
+  }
+
+  private int endOfString(int first) {
+    int at = first;
+    while (text.charAt(at) != '"') {
+      at += text.charAt(at) == '\\' ? 2 : 1;
+    }
+    return at;
+  }
+
   private void write(List<Integer> fields, JsonWriter out) {
     out.beginObject();
     for (int field : fields) {

@@ -44,6 +44,47 @@ class PullIT {
     assertThat(rig.http.ending("pulled").at("/result/text").asText()).isEqualTo("printed");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1 | 10.50       | text/plain       | '\"10.50\"'",
+        "2 | \uFEFF[1.0] | text/plain       | '\"\uFEFF[1.0]\"'",
+        "3 | \uFEFF[1.0] | application/json | [1.0]",
+        "4 | [1,         | application/json | null",
+      })
+  void aRequestIsTextOrJsonByItsDeclaredType(int number, String text, String type, String body) {
+    var id = "upload-" + number;
+    var start = "{'type': 'upload', 'input': {'text': '%s', 'type': '%s'}}".formatted(text, type);
+    rig.http.put("/v1/workflows/" + id, start).is(202);
+    var call = claim(id);
+
+    assertThat(call.path("text").asText()).isEqualTo(text);
+    assertThat(call.path("body")).isEqualTo(Http.json(body));
+    var batch = "{'replies': [{'token': '%s', 'body': {'b': 1.0e2, 'a': '}'}}]}";
+    rig.http.post("/v1/replies", batch.formatted(call.path("token").asText())).is(200);
+    assertThat(rig.http.ending(id).at("/result/text").asText())
+        .isEqualTo("{\"b\": 1.0e2, \"a\": \"}\"}");
+  }
+
+  @Test
+  void eachReplyOfABatchIsJudgedAloneAndInItsOrder() {
+    start("batched");
+    var batch =
+        """
+        {'replies': [
+          {'token': '%1$s', 'text': 'half \\ud83d'},
+          {'token': '%1$s', 'body': {'text': 'half \\ud83d'}},
+          {'token': '%1$s', 'body': {'text': 'first', 'unread': 'half \\ud83d', 'unread': 2}},
+          {'token': '%1$s', 'status': 500, 'body': {}}]}"""
+            .formatted(claim("batched").path("token").asText());
+
+    var results = rig.http.post("/v1/replies", batch).is(200).path("results");
+    assertThat(results.findValuesAsText("status")).startsWith("400", "400", "200");
+    assertThat(results.findValuesAsText("repeat")).containsOnlyOnce("false").startsWith("false");
+    assertThat(rig.http.ending("batched").at("/result/text").asText()).isEqualTo("first");
+  }
+
   @Test
   void aClaimWhoseConnectionHasClosedLeasesNothing() throws IOException {
     var node = URI.create(rig.url());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.fermata.client.Client;
 import dev.fermata.client.Credentials;
 import dev.fermata.client.Transaction;
+import dev.fermata.core.workflow.Program;
 import dev.fermata.node.local.LocalCluster;
 import dev.fermata.node.security.Authority;
 import dev.fermata.node.security.Role;
@@ -67,6 +68,11 @@ class SecurityIT {
       deploy.addAll(List.of("--service", service + "=" + services.url(service)));
     }
     fermata(deploy.toArray()).succeeds();
+    var jar = Program.pack(List.of(Printing.class)).toByteArray();
+    var pulled = new ArrayList<>(deploy.subList(0, deploy.indexOf("--service")));
+    pulled.set(1, Files.write(dir.resolve("printing.jar"), jar));
+    pulled.addAll(List.of("--service", "printer=pull"));
+    fermata(pulled.toArray()).succeeds();
   }
 
   @AfterAll
@@ -200,6 +206,32 @@ class SecurityIT {
         .contains("\"from\":\"127.0.0.1\"", "/v1/cluster", "has been revoked")
         .doesNotContain(token);
     assertThat(audited("actions", "mallory")).contains("security loaded");
+  }
+
+  @Test
+  @Timeout(120)
+  void aClaimThatIsOpenGetsNoCallOnceItsTokenIsRevoked() throws Exception {
+    var token = authority.token(Role.WORK, "trudy", Duration.ofHours(1), null, List.of("printer"));
+    var claims = url() + "/v1/services/printer/claims/";
+    var claim =
+        HttpRequest.newBuilder()
+            .header("Authorization", "Bearer " + token)
+            .PUT(BodyPublishers.noBody());
+    var open =
+        https.sendAsync(
+            claim.uri(URI.create(claims + "open?wait=60s")).build(), BodyHandlers.ofString());
+    var probe = claim.uri(URI.create(claims + "probe")).build();
+    assertThat(https.send(probe, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    fermata("revoke", "--dir", dir.resolve("cluster/security"), "--holder", "trudy").succeeds();
+    while (https.send(probe, BodyHandlers.ofString()).statusCode() != 401) {
+      Thread.sleep(50);
+    }
+
+    var start = "{\"type\": \"print\", \"input\": {\"text\": \"confidential\"}}";
+    assertThat(send(Role.SUBMIT, "PUT", "/v1/workflows/print", start).statusCode()).isEqualTo(202);
+    assertThat(open.get().body()).doesNotContain("confidential");
+    assertThat(send(Role.WORK, "PUT", "/v1/services/printer/claims/next?wait=30s", "").body())
+        .contains("confidential");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fermata.core.frontend;
 
 import dev.fermata.core.home.pull.Offers;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.rpc.Outcome.Why;
@@ -24,12 +25,25 @@ public final class ClaimSender {
   public static final Duration MIN_LEASE = Duration.ofMillis(100);
   public static final Duration MAX_LEASE = Duration.ofDays(1);
 
+  private static final int FORMAT_OF_ENDINGS = 12;
+
   /**
    * A worker's request for calls.
    *
    * @param id chosen by the worker, and the same for all tries of this claim
+   * @param onlyEndings whether it takes only confirms and releases
    */
-  public record Claim(String service, String id, int limit, long waitMillis, long leaseMillis) {
+  public record Claim(
+      String service,
+      String id,
+      int limit,
+      long waitMillis,
+      long leaseMillis,
+      boolean onlyEndings) {
+    public Claim(String service, String id, int limit, long waitMillis, long leaseMillis) {
+      this(service, id, limit, waitMillis, leaseMillis, false);
+    }
+
     public Claim {
       if (!Limits.isId(id)) {
         throw new IllegalArgumentException(Limits.RULE_FOR_IDS);
@@ -43,7 +57,7 @@ public final class ClaimSender {
 
     /** Turns a service's local name into its stored one. */
     public Claim in(Namespace namespace) {
-      return new Claim(namespace.stored(service), id, limit, waitMillis, leaseMillis);
+      return new Claim(namespace.stored(service), id, limit, waitMillis, leaseMillis, onlyEndings);
     }
   }
 
@@ -65,6 +79,7 @@ public final class ClaimSender {
               .setId(asked.id)
               .setLimit(asked.limit)
               .setLeaseMillis(asked.leaseMillis)
+              .setOnlyEndings(asked.onlyEndings)
               .setNode(router.self().getNode())
               .setAsker(loop.random().nextLong() | 1);
       request.atEnd(() -> waitTimer.cancel());
@@ -72,7 +87,12 @@ public final class ClaimSender {
 
     void begin() {
       var name = Namespace.localName(claim.getService());
-      if (PulledServices.isPulled(router.view(), claim.getService())) {
+      if (claim.getOnlyEndings() && !Formats.isOn(FORMAT_OF_ENDINGS, router.view())) {
+        // A broker of the earlier release would give it any calls.
+        waitTimer =
+            loop.after(
+                Math.max(0, waitEndsAtMillis - loop.millis()), () -> request.done(List.of()));
+      } else if (PulledServices.isPulled(router.view(), claim.getService())) {
         askBroker();
       } else if (router.view().containsServices(claim.getService())) {
         request.refuse(
@@ -103,7 +123,8 @@ public final class ClaimSender {
       if (isAbandoned.getAsBoolean()) {
         // A once call would be lost with a worker that has gone while it waited.
         Offers.decline(router, claim.getService(), record.getCallsList());
-        request.end(new Outcome.Unknown<>("The connection has closed."));
+        request.end(
+            new Outcome.Unknown<>("The connection has closed, or its token is no longer valid."));
         return;
       }
       var leasing = new Leasing(router, loop, record, outcome -> onLeased(record, outcome));
@@ -139,7 +160,7 @@ public final class ClaimSender {
   /**
    * Answers with the calls that are leased to this claim, or with none once its wait is over.
    *
-   * @param isAbandoned whether the worker's connection has closed
+   * @param isAbandoned whether the worker's connection has closed, or it may no longer claim
    */
   public void send(
       Claim claim, BooleanSupplier isAbandoned, Consumer<Outcome<List<LeasedCall>>> then) {

@@ -36,17 +36,18 @@ public final class ManyReplies {
     this.loop = loop;
   }
 
-  /** Adds an answer with the status 200. {@link #send} must follow. */
+  /**
+   * Adds an answer with the status 200, to a call that has none here. {@link #send} must follow.
+   */
   public void add(String token, ByteString body, Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token).orElse(null);
     if (parsed != null && body.size() <= MAX_SHARING_BYTES) {
       var posts = byWorkflow.computeIfAbsent(parsed.workflow(), _ -> new ArrayList<>());
-      if (posts.size() < MAX_TOGETHER && posts.stream().noneMatch(it -> it.token.equals(parsed))) {
+      if (posts.size() < MAX_TOGETHER) {
         posts.add(new Post(parsed, body, then));
         return;
       }
     }
-    send(); // Of two answers to one call, the earlier should stand.
     service.reply(token, OK, body, then);
   }
 
@@ -72,7 +73,8 @@ public final class ManyReplies {
             request.ask(
                 HomeRequest.newBuilder().setInput(input),
                 response -> {
-                  if (!ReplySender.isTurnedAway(request, response)) {
+                  if (response.getRefusal() == HomeResponse.Refusal.READ_ONLY
+                      || !ReplySender.isTurnedAway(request, response)) {
                     request.done(response);
                   }
                 });
@@ -80,7 +82,10 @@ public final class ManyReplies {
         });
   }
 
-  /** A home that cannot read one of them records none, and each is then judged by itself. */
+  /**
+   * A home that cannot read one of them, or is read-only for one, records none. Each is then judged
+   * by itself.
+   */
   private void tell(List<Post> posts, Outcome<HomeResponse> outcome) {
     for (int i = 0; i < posts.size(); i++) {
       var post = posts.get(i);

@@ -2,8 +2,10 @@ package dev.fermata.core.shard;
 
 import dev.fermata.core.archive.ArchiveLease;
 import dev.fermata.core.archive.DeedGate;
+import dev.fermata.core.home.state.Leases;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Input;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.ServiceCensus;
@@ -74,6 +76,8 @@ final class WriteGate implements Server {
             openWrites--;
             reply.accept(response);
           });
+    } else if (hasArchiveLease() && respondsToLeasedCalls(request.getHome().getInput())) {
+      leader.serve(request, reply);
     } else if (isFromClient(request)) {
       reply.accept(READ_ONLY);
     } else {
@@ -112,9 +116,26 @@ final class WriteGate implements Server {
   }
 
   boolean isOpen() {
-    return !mode.getReadOnly()
-        && shard.lease.allows(
-            shard.archiveMark.get(), shard.router.view().getArchive(), shard.loop.millis());
+    return !mode.getReadOnly() && hasArchiveLease();
+  }
+
+  private boolean hasArchiveLease() {
+    return shard.lease.allows(
+        shard.archiveMark.get(), shard.router.view().getArchive(), shard.loop.millis());
+  }
+
+  /** A worker's post is the response to a call in flight, which a read-only shard records. */
+  private boolean respondsToLeasedCalls(Input input) {
+    if (input.hasLease()) {
+      return true;
+    }
+    var workflow =
+        input.getAnswersCount() == 0 || input.getByHand()
+            ? null
+            : shard.home.workflows.find(input.getWorkflow());
+    return workflow != null
+        && input.getAnswersList().stream()
+            .allMatch(answer -> new Leases(workflow.calls()).isOut(answer.getCall()));
   }
 
   /**

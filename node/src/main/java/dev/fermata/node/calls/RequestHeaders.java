@@ -10,6 +10,7 @@ import dev.fermata.http.HeaderBlock;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class RequestHeaders {
   private static final Name NAMESPACE = new Name("Fermata-Namespace");
   private static final Name TOKEN = new Name("Fermata-Reply-Token");
   private static final Name REPEAT = new Name("Fermata-Repeat");
+  private static final Name OWN_HEADERS = new Name("Fermata-Headers");
   private static final Name TRACE = new Name("traceparent");
   private static final Name TYPE = new Name("Content-Type");
   private static final Name LENGTH = new Name("Content-Length");
@@ -137,12 +139,8 @@ final class RequestHeaders {
       add(AUTHORIZATION, ascii("Bearer " + pendingCall.accessToken));
     }
     int configured = names.size();
-    for (int i = 0; i < post.http().getHeadersCount(); i++) {
-      var header = post.http().getHeaders(i);
-      var name = new Name(header.getName());
-      if (!isAmongFirst(configured, name)) {
-        add(name, ascii(header.getValue()));
-      }
+    if (post.http().getHeadersCount() > 0) {
+      addOwnHeaders(post, configured);
     }
     int given = names.size();
     // Firewalls refuse a request that names no agent, and without the second any coding is allowed.
@@ -164,6 +162,23 @@ final class RequestHeaders {
     }
     if (!post.body().isEmpty() || !BODILESS.contains(post.method())) {
       add(LENGTH, ascii(Integer.toString(post.body().size())));
+    }
+  }
+
+  /** They are named too, since a service could not tell them from those that a proxy adds. */
+  private void addOwnHeaders(Post post, int configured) {
+    var own = new LinkedHashSet<String>();
+    for (var header : post.http().getHeadersList()) {
+      var name = new Name(header.getName());
+      if (!isAmongFirst(configured, name)) {
+        add(name, ascii(header.getValue()));
+        own.add(header.getName());
+      }
+    }
+    own.remove("content-type");
+    // A confirm or a release only repeats those of its prepare.
+    if (!own.isEmpty() && !post.call().isEmpty() && !post.http().getUnblocks()) {
+      add(OWN_HEADERS, ascii(String.join(", ", own)));
     }
   }
 

@@ -14,13 +14,17 @@ import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.worker.calls.LeasedCall;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The route by which workers pull the calls of a service that has no address. */
 final class ClaimRoutes {
   private static final long USUAL_LEASE_MILLIS = 30_000;
+  private static final Pattern JSON_TYPE = Pattern.compile("(?i)[^;]*[/+]json\\s*(;.*)?");
 
   private ClaimRoutes() {}
 
@@ -53,8 +57,10 @@ final class ClaimRoutes {
             exchange.subject(),
             limit == null ? 1 : limit.matches("[0-9]{1,9}") ? Integer.parseInt(limit) : 0,
             Parameters.waitMillis(exchange.parameter("wait")),
-            lease == null ? USUAL_LEASE_MILLIS : Parameters.durationMillis("lease", lease));
-    exchange.tenant().claim(claim, exchange::isAbandoned, exchange.whenDone(answerer(exchange)));
+            lease == null ? USUAL_LEASE_MILLIS : Parameters.durationMillis("lease", lease),
+            Parameters.flag("endings", exchange.parameter("endings")));
+    BooleanSupplier isGone = () -> exchange.isAbandoned() || !exchange.isStillAuthorized();
+    exchange.tenant().claim(claim, isGone, exchange.whenDone(answerer(exchange)));
   }
 
   private static Consumer<List<LeasedCall>> answerer(Exchange exchange) {
@@ -85,28 +91,45 @@ final class ClaimRoutes {
     Documents.writeIfAny(json, "traceparent", call.trace());
     Documents.writeIfAny(json, "method", intent.getHttp().getMethod());
     Documents.writeIfAny(json, "target", intent.getHttp().getTarget());
-    if (intent.getHttp().getHeadersCount() > 0) {
+    if (intent.getEnds() != Intent.Ends.NOTHING) {
+      json.writeBooleanField("ending", true);
+    }
+    var headers = new LinkedHashMap<String, String>();
+    for (var header : intent.getHttp().getHeadersList()) {
+      headers.merge(header.getName(), header.getValue(), (first, next) -> first + ", " + next);
+    }
+    if (!headers.isEmpty()) {
       json.writeObjectFieldStart("headers");
-      for (var header : intent.getHttp().getHeadersList()) {
-        json.writeStringField(header.getName(), header.getValue());
+      for (var header : headers.entrySet()) {
+        json.writeStringField(header.getKey(), header.getValue());
       }
       json.writeEndObject();
     }
-    // Only an operation with options of its own can have a request that is not JSON.
-    if (!intent.hasHttp() || isJson(intent.getRequest())) {
-      Documents.writeRaw(json, "body", intent.getRequest());
-    } else {
-      json.writeStringField("body", intent.getRequest().toStringUtf8());
-    }
+    writeRequest(json, intent.getRequest(), headers.get("content-type"));
     json.writeEndObject();
   }
 
-  private static boolean isJson(ByteString request) {
+  /** A request that declares no type is JSON that the cluster has written. Any other is text. */
+  private static void writeRequest(JsonGenerator json, ByteString request, @Nullable String type)
+      throws IOException {
+    if (type == null) {
+      Documents.writeRaw(json, "body", request);
+      return;
+    }
+    json.writeStringField("text", request.toStringUtf8());
+    if (JSON_TYPE.matcher(type).matches()) {
+      Documents.writeRaw(json, "body", valueOf(request));
+    } else {
+      json.writeStringField("body", request.toStringUtf8());
+    }
+  }
+
+  /** It is written anew, so that no request can spoil the response. Empty if it is malformed. */
+  private static ByteString valueOf(ByteString request) {
     try {
-      var _ = request.isEmpty() ? null : JsonText.of(request);
-      return true;
+      return JsonText.of(request).withScale(JsonText.ROOT);
     } catch (Json.Malformed _) {
-      return false;
+      return ByteString.EMPTY;
     }
   }
 }

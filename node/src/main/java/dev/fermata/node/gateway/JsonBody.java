@@ -3,6 +3,7 @@ package dev.fermata.node.gateway;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
+import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,8 +34,34 @@ final class JsonBody {
     return new JsonBody("The body", JsonText.of(body), JsonText.ROOT, known);
   }
 
+  /** The same for a body with answers in it. A flaw matters only in a field that is read. */
+  static JsonBody withAnswers(ByteString body, List<String> known) {
+    return new JsonBody("The body", JsonText.ofAnswer(body), JsonText.ROOT, known);
+  }
+
   Json value(String name) {
-    return json.tree(json.field(object, name));
+    return json.tree(flawless(name));
+  }
+
+  /** A value exactly as it was written, or nothing if the field is not there. */
+  ByteString source(String name) {
+    if (json.field(object, name) == JsonText.ABSENT) {
+      return ByteString.EMPTY;
+    }
+    var source = json.sourceOfField(flawless(name));
+    if (!ValueLimits.hasWholeCharacters(source)) {
+      throw new IllegalArgumentException("'" + name + "' is not valid UTF-8.");
+    }
+    return ByteString.copyFromUtf8(source);
+  }
+
+  private int flawless(String name) {
+    int value = json.field(object, name);
+    var flaw = json.flaw(value);
+    if (flaw != null) {
+      throw new IllegalArgumentException(flaw);
+    }
+    return value;
   }
 
   /** A value in the form in which it is stored. */
@@ -77,7 +104,7 @@ final class JsonBody {
   }
 
   private IntStream itemsOf(String name) {
-    int array = json.field(object, name);
+    int array = flawless(name);
     if (json.kind(array) != JsonText.Kind.ARRAY) {
       throw new IllegalArgumentException("'" + name + "' must be a list.");
     }

@@ -51,6 +51,10 @@ record Reply(
     return HttpHeader.newBuilder().setName(name).setValue(value).build();
   }
 
+  Reply withBody(ByteString other) {
+    return new Reply(token, status, other, charset, lease, headers);
+  }
+
   /** A success is the answer whether or not its lease lasts, since the work has been done. */
   boolean endsOnlyTheAttempt() {
     return lease != null && (status == ACCEPTED || !Retries.isSuccess(status));

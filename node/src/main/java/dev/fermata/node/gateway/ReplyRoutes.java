@@ -48,7 +48,8 @@ record ReplyRoutes(ClientService clientService) {
           } else {
             post(reply, then);
           }
-        });
+        },
+        this::post);
     successes.send();
   }
 
@@ -75,9 +76,9 @@ record ReplyRoutes(ClientService clientService) {
     if (format != null && !format.equals("text")) {
       throw new IllegalArgumentException("'format' must be text, or be left out for JSON.");
     }
-    boolean empty = (status == 202 || status == 204) && exchange.body().isEmpty();
+    boolean isNoAnswer = status == 202 || (status == 204 && exchange.body().isEmpty());
     boolean isJson = Retries.isSuccess(status) && format == null;
-    if (isJson && !empty) {
+    if (isJson && !isNoAnswer) {
       // Only the first answer is recorded, so malformed JSON is refused before it can become that.
       var _ = JsonText.ofAnswer(exchange.body());
     }

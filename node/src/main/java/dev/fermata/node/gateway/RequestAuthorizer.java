@@ -10,6 +10,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,14 @@ final class RequestAuthorizer {
               ? Principal.STRANGER
               : byToken(request, security.tokens(), route);
     };
+  }
+
+  /** Says at any later time whether the request's token is still valid. */
+  BooleanSupplier validityOf(Request request) {
+    var token = tokenOf(request);
+    return token != null && accessMode instanceof AccessMode.Locked(var security)
+        ? () -> security.tokens().check(token, Instant.now()) instanceof Verdict.Valid
+        : () -> true;
   }
 
   /** Detects cross-site requests. A browser sends Origin with any request that can change state. */

@@ -356,6 +356,7 @@ paths:
         - { name: wait, in: query, description: 'How long to wait for a call, up to 60s.', schema: { type: string, default: 0s } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1 } }
         - { name: lease, in: query, description: From 100ms to 24h., schema: { type: string, default: 30s } }
+        - { name: endings, in: query, description: Claim only confirms and releases., schema: { type: boolean } }
       responses:
         '200':
           description: The leases are durable. There are no calls if the wait is over.
@@ -383,8 +384,10 @@ paths:
                         traceparent: { type: string }
                         method: { type: string, description: 'This and the next two, only if its operation sets them.' }
                         target: { type: string }
-                        headers: { type: object, additionalProperties: { type: string } }
-                        body: { description: 'The request. It is a string if it is not JSON, and null if there is none.' }
+                        headers: { type: object, description: 'In lower case. Several values are joined by a comma and a space.', additionalProperties: { type: string } }
+                        ending: { type: boolean, description: It is a confirm or a release. }
+                        text: { type: string, description: 'The exact request, if `headers` has a `content-type`.' }
+                        body: { description: 'The request. It is a string if its `content-type` is not JSON, and null if it is missing or malformed.' }
         default: { $ref: '#/components/responses/Problem' }
 
   /v1/replies:

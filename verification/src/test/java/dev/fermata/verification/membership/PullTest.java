@@ -209,6 +209,67 @@ class PullTest {
   }
 
   @Test
+  void aCallThatIsCancelledWhileItIsBeingAcceptedGetsItsNotice() {
+    start("w", "keyed");
+    var call = next();
+    this.<Status>done(then -> clients().cancel("w", then));
+    var leases = clients().leases();
+    Outcome<Receipt> accepted =
+        fleet.await(
+            then ->
+                leases.respond(call.token(), call.lease(), 202, ByteString.EMPTY, List.of(), then));
+
+    assertThat(accepted).isInstanceOf(Outcome.Refused.class);
+    assertThat(claimAll()).map(it -> it.intent().getOperation()).containsExactly("drop");
+  }
+
+  @Test
+  void anAfterCommitAttemptTimesOutAlthoughItsLeaseLasts() {
+    start("w", "afterCommit");
+    var hanging = next();
+
+    assertThat(claim("early", 1, 2_000)).isEmpty();
+    assertThat(claim("again", 1, 3_000)).map(LeasedCall::key).containsExactly(hanging.key());
+    assertThat(heartbeat(hanging)).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "10/s"})
+  void aClaimForEndingsGetsAConfirmAndNoOtherCall(String rate) {
+    if (!rate.isEmpty()) {
+      var rates = Map.of("pdf", ServiceLimits.parseRate(rate));
+      deploy(new ServiceSettings(PULLED, Map.of(), rates, Set.of()));
+    }
+    start("w", "voted");
+    var prepare = next();
+    startMany(20);
+    assertThat(claimEndings("none")).isEmpty();
+    answer(prepare, "yes");
+
+    assertThat(claimEndings("one"))
+        .map(it -> it.intent().getOperation())
+        .containsExactly("confirm");
+    assertThat(claimAll()).hasSize(20);
+  }
+
+  @Test
+  void aReadOnlyClusterRecordsWhatWorkersSayOfTheirCallsAndNoOtherPost() {
+    start("answered", "once");
+    var answered = next();
+    start("accepted", "keyed");
+    var accepted = next();
+    setReadOnly(true);
+
+    assertThat(answer(answered, "done")).isEqualTo(Receipt.RECORDED);
+    respond(accepted, 202, "");
+    assertThat(fleet.<Outcome<Receipt>>await(then -> answer(accepted, "late", then)))
+        .isInstanceOf(Outcome.Unknown.class);
+    fleet.scheduler.runFor(3 * LEASE_MILLIS);
+    setReadOnly(false);
+    assertThat(resultOf("answered")).isEqualTo(text("done"));
+  }
+
+  @Test
   void aWorkerThatLeftWhileItWaitedCostsNoOnceCall() {
     clients().claims().send(new Claim("pdf", "gone", 1, 30_000, 1_000), () -> true, _ -> {});
     fleet.scheduler.runFor(100);
@@ -317,6 +378,26 @@ class PullTest {
     assertThat(fleet.scheduler.runUntil(() -> !got.isEmpty(), 30_000)).isTrue();
     assertThat(heartbeat(Region.valueOf(got.getFirst()).getFirst()))
         .isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  void aClaimThatIsRepeatedKeepsItsTurnOfALowRateUnderAStandby() {
+    fleet = Region.archived(1, new Region.Outside(), _ -> {}).fleet;
+    var rates = Map.of("pdf", ServiceLimits.parseRate("2/m"));
+    deploy(new ServiceSettings(PULLED, Map.of(), rates, Set.of()));
+    startMany(3);
+    long endMillis = fleet.scheduler.millis() + 300_000;
+
+    int served = 0;
+    while (served < 3 && fleet.scheduler.millis() < endMillis) {
+      Outcome<List<LeasedCall>> got = fleet.await(then -> send("c" + claims, 1, 1_000, then));
+      if (got instanceof Outcome.Done<List<LeasedCall>>(var calls)) {
+        claims++;
+        served += calls.size();
+        calls.forEach(call -> answer(call, "done"));
+      }
+    }
+    assertThat(served).isEqualTo(3);
   }
 
   @Test
@@ -456,6 +537,16 @@ class PullTest {
 
   private List<LeasedCall> claim(String id, int limit, long waitMillis) {
     return done(then -> send(id, limit, waitMillis, then));
+  }
+
+  private List<LeasedCall> claimEndings(String id) {
+    var claim = new Claim("pdf", id, 10, 5_000, 60_000, true);
+    return done(then -> clients().claims().send(claim, () -> false, then));
+  }
+
+  private void setReadOnly(boolean readOnly) {
+    this.<Boolean>done(then -> fleet.admin("n1").setReadOnly(readOnly, then));
+    fleet.scheduler.runFor(2_000);
   }
 
   private LeasedCall next() {

@@ -40,6 +40,11 @@ final class Pulled {
   }
 
   @Workflow
+  public static void afterCommit(Flow flow, Text input) {
+    flow.callAfterCommit(RENDER.within(Duration.ofSeconds(3)), input);
+  }
+
+  @Workflow
   public static Text both(Flow flow, Text input) {
     var other = flow.fork(branch -> answerOrFailure(branch, RENDER, new Text("other")));
     return new Text(answerOrFailure(flow, RENDER, input).text() + other.join().text());

@@ -174,4 +174,9 @@ public final class WorkflowTimings extends TimingGroup {
         timerLookaheadMillis > 2 * ShardTimings.TICK_MILLIS,
         "a home reads its timers before they are due");
   }
+
+  /** The timeout of each attempt at a detached call, given that of its operation or 0. */
+  public static long detachedTimeoutMillis(long declared) {
+    return declared == 0 ? DETACHED_TIMEOUT_MILLIS : declared;
+  }
 }

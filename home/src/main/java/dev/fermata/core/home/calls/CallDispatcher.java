@@ -311,12 +311,12 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     for (var service : services.values()) {
       if (service.isPulled()) {
         var offered = new LinkedHashMap<String, Wake.Builder>();
-        service.dispatch(offered, polls.wanted(service.name));
+        service.dispatch(offered, polls.wanted(service.name), polls.wantsOnlyEndings(service.name));
         if (!offered.isEmpty()) {
           polls.offer(service.name, offered);
         }
       } else {
-        service.dispatch(wakes, 0);
+        service.dispatch(wakes, 0, false);
       }
     }
     wakes.forEach((id, wake) -> workerPool.send(workerPool.workerFor(id), wake.setWorkflow(id)));

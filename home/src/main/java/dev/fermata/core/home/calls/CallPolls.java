@@ -15,17 +15,21 @@ import java.util.function.Consumer;
 
 /**
  * The polls that wait at one home for calls of pulled services. The dispatcher offers such a call
- * to a poll, where it would otherwise wake a worker. A service has one broker, and so one poll.
+ * to a poll, where it would otherwise wake a worker. A service has one broker, which has up to two
+ * polls: one for any calls, and one for confirms and releases alone. The first offers those too, so
+ * the second counts only in its absence.
  */
 final class CallPolls {
   private static final HomeResponse NO_CALLS =
       HomeResponse.newBuilder().setOffered(OfferedCalls.getDefaultInstance()).build();
 
+  private record Key(String service, boolean onlyEndings) {}
+
   private record Poll(int wanted, long endsAtMillis, Consumer<HomeResponse> reply) {}
 
   private final WorkflowTable workflows;
   private final Loop loop;
-  private final Map<String, Poll> polls = new LinkedHashMap<>();
+  private final Map<Key, Poll> polls = new LinkedHashMap<>();
 
   CallPolls(WorkflowTable workflows, Loop loop) {
     this.workflows = workflows;
@@ -38,15 +42,23 @@ final class CallPolls {
       return;
     }
     var waiting = new Poll(poll.getWanted(), loop.millis() + poll.getWaitMillis(), reply);
-    var replaced = polls.put(poll.getService(), waiting);
+    var replaced = polls.put(new Key(poll.getService(), poll.getOnlyEndings()), waiting);
     if (replaced != null) {
       replaced.reply.accept(NO_CALLS);
     }
   }
 
   int wanted(String service) {
-    var poll = polls.get(service);
+    var poll = polls.get(keyOf(service));
     return poll == null ? 0 : poll.wanted;
+  }
+
+  boolean wantsOnlyEndings(String service) {
+    return !polls.containsKey(new Key(service, false));
+  }
+
+  private Key keyOf(String service) {
+    return new Key(service, wantsOnlyEndings(service));
   }
 
   /** Answers a service's poll with the due calls of these wakes. */
@@ -66,7 +78,7 @@ final class CallPolls {
                     .setRequestBytes(bytes));
           }
         });
-    var poll = Objects.requireNonNull(polls.remove(service));
+    var poll = Objects.requireNonNull(polls.remove(keyOf(service)));
     poll.reply.accept(HomeResponse.newBuilder().setOffered(offered).build());
   }
 

@@ -126,6 +126,8 @@ final class ServiceCalls {
   /** How many offers there may be after this dispatch. */
   private int maxOffers = MAX_OFFERS;
 
+  private boolean offersOnlyEndings;
+
   /** The broker that has the offers of a pulled service. */
   private long broker;
 
@@ -261,8 +263,10 @@ final class ServiceCalls {
    * Adds the calls that may go now to the wakes of their workflows.
    *
    * @param polled how many calls a broker waits for. It counts only if the service is pulled
+   * @param onlyEndings whether that broker takes only confirms and releases
    */
-  void dispatch(Map<String, Wake.Builder> wakes, int polled) {
+  void dispatch(Map<String, Wake.Builder> wakes, int polled, boolean onlyEndings) {
+    offersOnlyEndings = onlyEndings;
     maxOffers = isPulled() ? Math.min(MAX_PULLED_OFFERS, offers.size() + polled) : MAX_OFFERS;
     if (placesOfEndings > 0) {
       permits.reuse(placesOfEndings, () -> offer(Section.ENDING_NEW, wakes));
@@ -527,6 +531,9 @@ final class ServiceCalls {
    * waiting for its locks.
    */
   private long roomBesideEndings() {
+    if (offersOnlyEndings) {
+      return 0;
+    }
     return needsPlaceForEnding() ? Math.min(room(), freePlaces() - 1) : room();
   }
 

@@ -13,6 +13,7 @@ import dev.fermata.core.home.children.MissingWorkflows;
 import dev.fermata.core.home.children.StartGuard;
 import dev.fermata.core.home.children.Starters;
 import dev.fermata.core.home.machine.Home;
+import dev.fermata.core.home.pull.AttemptTimeouts;
 import dev.fermata.core.home.pull.ClaimBroker;
 import dev.fermata.core.home.pull.LeaseReports;
 import dev.fermata.core.home.scheduling.StartGates;
@@ -84,6 +85,7 @@ public final class HomeLeader implements Home.Listener {
   private final CallSenderMonitor senders;
   private final ClaimBroker broker;
   private final LeaseReports leaseReports;
+  private final AttemptTimeouts attemptTimeouts;
   private final StartGuard startGuard;
   private final Announcements announcements;
   private final MissingWorkflows missing;
@@ -165,6 +167,8 @@ public final class HomeLeader implements Home.Listener {
     longPolls = new LongPolls(home.workflows, homeLog, loop);
 
     answerIntake = new AnswerIntake(home.workflows, stampingLog, scheduler, startGates, replyCheck);
+    attemptTimeouts =
+        new AttemptTimeouts(home.workflows, loop, input -> answerIntake.serve(input, _ -> {}));
     messageIntake = new MessageIntake(home.workflows, stampingLog, answerIntake, monitor);
     var starters = new Starters(router, triggerRuns);
     startGuard = new StartGuard(home.workflows, starters, triggerRuns, homeLog, loop);
@@ -185,6 +189,7 @@ public final class HomeLeader implements Home.Listener {
             broker,
             senders,
             new RestoredCalls(home.workflows, homeLog),
+            attemptTimeouts,
             startGates,
             startGuard,
             announcements,
@@ -271,8 +276,10 @@ public final class HomeLeader implements Home.Listener {
       case POLL -> dispatcher.poll(request.getPoll(), reply);
       case HEARTBEAT -> leaseReports.heartbeat(request.getHeartbeat(), reply);
       case SEND -> messageIntake.serve(request.getSend(), reply);
-      case RECLAIM ->
-          homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
+      case RECLAIM -> {
+        attemptTimeouts.onReclaim(request.getReclaim());
+        homeLog.propose(command.setReclaim(bounded(request.getReclaim())).build(), reply);
+      }
       case CANCEL -> homeLog.propose(dated(command.setCancel(request.getCancel())), reply);
       case RESOLVE_CALLS ->
           homeLog.propose(command.setResolveCalls(request.getResolveCalls()).build(), reply);

@@ -23,7 +23,8 @@ public final class ClaimBroker implements LeaderTask {
   private final HomeLog homeLog;
   private final Router router;
   private final Loop loop;
-  private final Map<String, WaitingClaims> services = new LinkedHashMap<>();
+  private final Map<Offers.Source, WaitingClaims> services = new LinkedHashMap<>();
+  private long number;
   private boolean forgetting;
 
   public ClaimBroker(ClaimRecords records, HomeLog homeLog, Router router, Loop loop) {
@@ -35,9 +36,13 @@ public final class ClaimBroker implements LeaderTask {
 
   /** Answers with the claim's record, once that is durable. */
   public void serve(CallClaim claim, Consumer<HomeResponse> reply) {
+    if (services.isEmpty()) {
+      number = loop.random().nextLong();
+    }
     services
         .computeIfAbsent(
-            claim.getService(), name -> new WaitingClaims(name, records, homeLog, router, loop))
+            new Offers.Source(claim.getService(), claim.getOnlyEndings(), number),
+            source -> new WaitingClaims(source, records, homeLog, router, loop))
         .add(claim, reply);
   }
 

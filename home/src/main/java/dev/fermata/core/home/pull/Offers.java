@@ -23,16 +23,23 @@ import java.util.function.Consumer;
 /**
  * Polls the homes for one service's calls, and keeps what they offer until a claim takes it. An
  * offer counts towards its service's limit and rate, so one that no claim takes soon is given back.
- * A home has one poll at a time, and none is sent while offers are left, which bounds them.
+ * A home has one of these polls at a time, and none is sent while offers are left, which bounds
+ * them.
  */
 public final class Offers {
+  /**
+   * What is polled for: all of a service's calls, or only its confirms and releases.
+   *
+   * @param broker a random number, by which a home knows another broker's polls
+   */
+  record Source(String service, boolean onlyEndings, long broker) {}
+
   private record Offer(OfferedCall call, int shard, long cameAtMillis) {}
 
-  private final String service;
+  private final Source source;
   private final Router router;
   private final Loop loop;
   private final Runnable arrived;
-  private final long broker;
   private final Queue<Offer> offers = new ArrayDeque<>();
   private final Map<Integer, PendingRequest> polls = new TreeMap<>();
 
@@ -45,12 +52,11 @@ public final class Offers {
   /** The home that has been asked alone since the last tick and has not answered, or -1. */
   private int askedAlone = -1;
 
-  Offers(String service, Router router, Loop loop, Runnable arrived) {
-    this.service = service;
+  Offers(Source source, Router router, Loop loop, Runnable arrived) {
+    this.source = source;
     this.router = router;
     this.loop = loop;
     this.arrived = arrived;
-    this.broker = loop.random().nextLong();
   }
 
   boolean hasAny() {
@@ -102,7 +108,7 @@ public final class Offers {
   }
 
   void decline(List<OfferedCall> calls) {
-    decline(router, service, calls);
+    decline(router, source.service, calls);
   }
 
   /** Tells the homes of these calls that they may offer them again. Otherwise the offers lapse. */
@@ -127,8 +133,9 @@ public final class Offers {
     long askedAtMillis = loop.millis();
     var poll =
         CallPoll.newBuilder()
-            .setService(service)
-            .setBroker(broker)
+            .setService(source.service)
+            .setOnlyEndings(source.onlyEndings)
+            .setBroker(source.broker)
             .setWanted((int) Math.min(wanted, PulledServices.MAX_CALLS_OF_A_CLAIM))
             .setWaitMillis(loop.timings().workflow().callPollMillis);
     polls.put(shard, ask(router, shard, poll, calls -> onOffer(shard, askedAtMillis, calls)));

@@ -17,7 +17,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** One service's claims that wait for calls. The oldest is served first. */
+/** The claims that wait for the calls of one {@link Offers.Source}. The oldest is served first. */
 final class WaitingClaims {
   /** Even a claim that will not wait gives {@link Offers} the time to ask every home. */
   private static final long MIN_WAIT_MILLIS = 2 * ShardTimings.TICK_MILLIS;
@@ -39,12 +39,13 @@ final class WaitingClaims {
   /** The sum of the waiters' limits. */
   private long wanted;
 
-  WaitingClaims(String service, ClaimRecords records, HomeLog homeLog, Router router, Loop loop) {
+  WaitingClaims(
+      Offers.Source source, ClaimRecords records, HomeLog homeLog, Router router, Loop loop) {
     this.records = records;
     this.homeLog = homeLog;
     this.router = router;
     this.loop = loop;
-    this.offers = new Offers(service, router, loop, this::match);
+    this.offers = new Offers(source, router, loop, this::match);
   }
 
   void add(CallClaim asked, Consumer<HomeResponse> reply) {

@@ -242,6 +242,11 @@ final class Delivery extends KeptIntent {
     owner = holder;
   }
 
+  /** That of the request which gave it to its owner. */
+  long nonce() {
+    return nonce;
+  }
+
   boolean wasGivenBy(long request) {
     return owner != null && nonce == request;
   }

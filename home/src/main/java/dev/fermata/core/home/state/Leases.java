@@ -1,9 +1,11 @@
 package dev.fermata.core.home.state;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.port.timing.WorkflowTimings;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Reclaim;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,40 @@ public record Leases(CallTable table) {
     return table.unanswered().stream()
         .map(entry -> entry.delivery)
         .anyMatch(it -> it != null && loss.getLost().equals(it.owner()) && it.wasHeldFrom(loss));
+  }
+
+  /** Whether a worker has this call, or had it under a lease whose end is not yet recorded. */
+  public boolean isOut(ByteString call) {
+    var entry = table.find(call);
+    var owner = entry == null || entry.delivery == null ? null : entry.delivery.owner();
+    return owner != null && owner.hasLease();
+  }
+
+  /** Whether the call was cancelled or has timed out, so that a 202 for it comes too late. */
+  public boolean isGivenUp(ByteString call) {
+    var entry = table.find(call);
+    return entry != null
+        && entry.delivery != null
+        && (entry.isCancelled() || entry.hasTimedOut())
+        && !entry.delivery.terms().getHttp().getAcceptedIsAnswer();
+  }
+
+  /** An attempt at a call that no branch waits for. Only its own timeout can end it. */
+  public record DetachedAttempt(ByteString call, long lease, long timeoutMillis) {}
+
+  public List<DetachedAttempt> detachedAttempts() {
+    if (!table.hasDetached() || !table.isSending()) {
+      return List.of();
+    }
+    var attempts = new ArrayList<DetachedAttempt>(0);
+    for (var entry : table.detached) {
+      var owner = entry.delivery().owner();
+      if (owner != null && owner.hasLease()) {
+        long timeout = WorkflowTimings.detachedTimeoutMillis(entry.delivery().timeoutMillis());
+        attempts.add(new DetachedAttempt(entry.call, entry.delivery().nonce(), timeout));
+      }
+    }
+    return attempts;
   }
 
   /** The size of the request of a call that waits to be leased. */

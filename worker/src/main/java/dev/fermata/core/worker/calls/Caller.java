@@ -474,7 +474,7 @@ public final class Caller {
   private long timeoutMillis(Intent intent) {
     long timeout = intent.getTimeoutMillis();
     if (intent.getDetached()) {
-      return timeout == 0 ? WorkflowTimings.DETACHED_TIMEOUT_MILLIS : timeout;
+      return WorkflowTimings.detachedTimeoutMillis(timeout);
     }
     return timeout == 0
         ? 0
