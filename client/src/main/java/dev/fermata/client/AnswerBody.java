@@ -22,6 +22,9 @@ final class AnswerBody {
 
   /** Throws an {@link IllegalArgumentException} if a part of the answer would be lost. */
   static AnswerBody of(Object answer, int status) {
+    if (answer instanceof String text) {
+      return ofText(text);
+    }
     var body = new AnswerBody(JsonValues.print(JsonValues.toJson(answer)), false);
     if (answer instanceof Record record) {
       for (var component : record.getClass().getRecordComponents()) {
@@ -29,7 +32,7 @@ final class AnswerBody {
           var value = JsonValues.componentToJson(record, component);
           body =
               isText(component)
-                  ? new AnswerBody(value.asText("").getBytes(UTF_8), true)
+                  ? ofText(value.asText(""))
                   : new AnswerBody(JsonValues.print(value), false);
         } else if (component.isAnnotationPresent(Http.Header.class)
             && !JsonValues.componentToJson(record, component).isNull()) {
@@ -44,6 +47,14 @@ final class AnswerBody {
       }
     }
     return body;
+  }
+
+  private static AnswerBody ofText(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(
+          "An answer holds half of a surrogate pair, which is not Unicode.");
+    }
+    return new AnswerBody(text.getBytes(UTF_8), true);
   }
 
   private static boolean isText(RecordComponent component) {

@@ -13,31 +13,37 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one claimed call, and keeps its lease until the cluster has its outcome. */
+/** Runs one claimed call, and keeps its lease and its outcome until the cluster has decided. */
 final class Attempt {
+  /** These two keep a failure within what a node accepts. */
+  private static final int MAX_DETAIL_CHARS = 100_000;
+
+  private static final Duration MAX_RETRY_AFTER = Duration.ofSeconds(999_999_999);
+
   private final Requests requests;
   private final PulledCall call;
   private final Duration betweenBeats;
+  private final CompletableFuture<Void> closing;
   private final String path;
   private volatile boolean over;
 
-  Attempt(Requests requests, PulledCall call, Duration lease) {
+  Attempt(Requests requests, PulledCall call, Duration lease, CompletableFuture<Void> closing) {
     this.requests = requests;
     this.call = call;
     this.betweenBeats = lease.dividedBy(3);
+    this.closing = closing;
     this.path = "/v1/replies/" + encode(call.replyToken());
   }
 
   void run(Worker.Handler<JsonNode> handler) {
-    Futures.after(betweenBeats, this::beat);
+    Pool.PRIVATE.after(betweenBeats, this::beat);
     try {
-      post(outcomeOf(handler));
-    } catch (RefusedException e) {
-      if (e.status() == 400 || e.status() == 413) {
-        Worker.LOG.log(ERROR, () -> "The answer to " + this + " is refused. " + e.getMessage());
-        failUnlessEnded(new AttemptFailedException(500, "Its answer was refused."));
+      if (isRefused(outcomeOf(handler))) {
+        isRefused(failure(new AttemptFailedException(500, "Its answer was refused.")));
       }
     } finally {
       over = true;
@@ -46,11 +52,11 @@ final class Attempt {
 
   private Request outcomeOf(Worker.Handler<JsonNode> handler) {
     try {
-      var answer = handler.handle(call.body(), call);
+      var answer = handler.handle(call.claimed(), call);
       return call.isDeferred() ? response(202, "", null) : answer(answer);
     } catch (AttemptFailedException failed) {
       return failure(failed);
-    } catch (Exception e) {
+    } catch (Throwable e) {
       Worker.LOG.log(ERROR, () -> "The handler of " + this + " has failed.", e);
       // The message could hold data that does not belong in a workflow's journal.
       var detail = e.getClass().getName() + ". The worker's log has more.";
@@ -64,9 +70,12 @@ final class Attempt {
   }
 
   private Request failure(AttemptFailedException failed) {
-    long seconds = failed.retryAfter().plusNanos(999_999_999).toSeconds();
+    var wait = Collections.min(List.of(failed.retryAfter(), MAX_RETRY_AFTER));
+    long seconds = wait.plusNanos(999_999_999).toSeconds();
     var terms = (seconds > 0 ? "&retryAfter=" + seconds : "") + "&busy=" + failed.isBusy();
-    return response(failed.status(), terms, String.valueOf(failed.getMessage()));
+    var detail = String.valueOf(failed.getMessage());
+    return response(
+        failed.status(), terms, detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
   }
 
   private Request response(int status, String terms, @Nullable String detail) {
@@ -76,26 +85,37 @@ final class Attempt {
     return new Request("POST", target, "application/json", body, TO_ANSWER, call.workflowId());
   }
 
-  /** Gives up after the client's patience. The call's lease then runs out. */
-  private void post(Request outcome) {
-    try {
-      Futures.block(requests.askForResponse(outcome));
-    } catch (IllegalStateException e) {
-      Worker.LOG.log(WARNING, () -> "The outcome of " + this + " may be lost. " + e.getMessage());
-    }
-  }
-
-  private void failUnlessEnded(AttemptFailedException failed) {
-    try {
-      post(failure(failed));
-    } catch (RefusedException ended) {
-      call.cancel();
+  /**
+   * Posts an outcome until the cluster decides about it, and says whether it was refused for its
+   * form. A round lasts for the client's patience. One that begins after the lease has ended, or
+   * after the worker was told to stop, is the last.
+   */
+  private boolean isRefused(Request outcome) {
+    while (true) {
+      boolean isLast = call.isCancelled() || closing.isDone() || requests.nodes().isClosed();
+      try {
+        requests.askForResponse(outcome).join(); // A handler may leave its thread interrupted.
+        return false;
+      } catch (CompletionException e) {
+        var why = Futures.causeOf(e).getMessage();
+        if (Futures.causeOf(e) instanceof RefusedException refused) {
+          if (refused.status() != 410) {
+            Worker.LOG.log(ERROR, () -> "The outcome of " + this + " is refused. " + why);
+          }
+          return refused.status() == 400 || refused.status() == 413;
+        } else if (isLast) {
+          Worker.LOG.log(ERROR, () -> "The outcome of " + this + " may be lost. " + why);
+          return false;
+        }
+        Worker.LOG.log(WARNING, () -> "The outcome of " + this + " is posted again. " + why);
+        Worker.pauseAfterTrouble(closing);
+      }
     }
   }
 
   /** A try is short, so that a frozen node leaves time to ask the next. */
   private void beat() {
-    if (over) {
+    if (over || requests.nodes().isClosed()) {
       return;
     }
     var timeout = Collections.min(List.of(betweenBeats.dividedBy(2), TO_ANSWER));
@@ -108,12 +128,15 @@ final class Attempt {
                   && Futures.causeOf(failure) instanceof RefusedException refused
                   && refused.status() == 410) {
                 call.cancel();
+              } else if (failure != null && !over) {
+                var why = Futures.causeOf(failure).getMessage();
+                Worker.LOG.log(WARNING, () -> "A heartbeat of " + this + " has failed. " + why);
               }
               return granted;
             }),
         () -> {
           if (!call.isCancelled()) {
-            Futures.after(betweenBeats, this::beat);
+            Pool.PRIVATE.after(betweenBeats, this::beat);
           }
         });
   }

@@ -26,8 +26,7 @@ final class Endpoint {
   /** The open first tries that another node could answer as well. */
   private final Set<CompletableFuture<?>> shortcuts = ConcurrentHashMap.newKeySet();
 
-  private final SilenceDetector silence =
-      new SilenceDetector(() -> !shortcuts.isEmpty(), this::ping, this::leave);
+  private final SilenceDetector silence;
 
   private final Semaphore connecting = new Semaphore(MAX_CONNECTING);
   private CompletableFuture<?> connection = CompletableFuture.completedFuture(null);
@@ -43,6 +42,8 @@ final class Endpoint {
   Endpoint(String url, Transport transport) {
     this.url = url;
     this.transport = transport;
+    silence =
+        new SilenceDetector(transport.pool, () -> !shortcuts.isEmpty(), this::ping, this::leave);
   }
 
   CompletableFuture<HttpResponse<byte[]>> send(Request request) {
@@ -146,7 +147,7 @@ final class Endpoint {
 
   private void keepProbing() {
     if (probing.compareAndSet(false, true)) {
-      Futures.whenDone(probe(), () -> Futures.after(BETWEEN_PROBES, this::endPause));
+      Futures.whenDone(probe(), () -> transport.pool.after(BETWEEN_PROBES, this::endPause));
     }
   }
 

@@ -1,11 +1,9 @@
 package dev.fermata.client;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -122,10 +120,6 @@ final class Futures {
   @SuppressWarnings("FutureReturnValueIgnored")
   static void whenDone(CompletableFuture<?> future, Runnable action) {
     future.whenComplete((value, failure) -> action.run());
-  }
-
-  static void after(Duration delay, Runnable action) {
-    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS).execute(action);
   }
 
   static Throwable causeOf(Throwable failure) {

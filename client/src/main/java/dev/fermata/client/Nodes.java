@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request until some node answers it. Every request of the API is safe to repeat, so an
@@ -44,6 +45,8 @@ final class Nodes implements AutoCloseable {
   /** A node's URL, or that of a reverse proxy, which may have a path. */
   private static final Pattern URL = Pattern.compile("https?://[^/\\s?#]+(/[^\\s?#]*)?");
 
+  private final List<String> urls;
+  private final Credentials credentials;
   private final Duration patience;
   private final int maxOpenCalls;
   private final Transport transport;
@@ -51,19 +54,33 @@ final class Nodes implements AutoCloseable {
   private final Set<Call> open = ConcurrentHashMap.newKeySet();
   private volatile Consumer<String> delayListener = trouble -> {};
   private volatile boolean closed;
+  private boolean usesAdvertised;
+  private @Nullable Nodes forWorkers;
 
   Nodes(List<String> urls, Duration patience, Credentials credentials) {
     this(urls, patience, credentials, MAX_OPEN_CALLS);
   }
 
   Nodes(List<String> urls, Duration patience, Credentials credentials, int maxOpenCalls) {
+    this(urls, patience, credentials, maxOpenCalls, Pool.COMMON);
+  }
+
+  private Nodes(
+      List<String> urls, Duration patience, Credentials credentials, int maxOpenCalls, Pool pool) {
+    this.urls = List.copyOf(urls);
+    this.credentials = credentials;
     this.maxOpenCalls = maxOpenCalls;
     if (urls.isEmpty() || !urls.stream().allMatch(URL.asMatchPredicate())) {
       throw new IllegalArgumentException(
           "Give the URL of at least one node, such as http://127.0.0.1:7100, not " + urls + ".");
     }
     this.patience = patience;
-    this.transport = new Transport(credentials, urls.stream().anyMatch(Transport::isTls));
+    this.transport =
+        new Transport(
+            credentials,
+            urls.stream().anyMatch(Transport::isTls),
+            Transport.UNTIL_RECONNECTING,
+            pool);
     this.endpoints =
         new Endpoints(urls.stream().map(url -> url.replaceAll("/+$", "")).toList(), transport);
   }
@@ -72,8 +89,28 @@ final class Nodes implements AutoCloseable {
     delayListener = listener;
   }
 
-  void useAdvertisedAddresses() {
+  synchronized void useAdvertisedAddresses() {
+    usesAdvertised = true;
     endpoints.useAdvertisedAddresses();
+    if (forWorkers != null) {
+      forWorkers.useAdvertisedAddresses();
+    }
+  }
+
+  /**
+   * The same nodes, through threads and connections that handlers cannot use up. They are closed
+   * with these.
+   */
+  synchronized Nodes forWorkers() {
+    if (closed) {
+      return this;
+    } else if (forWorkers == null) {
+      forWorkers = new Nodes(urls, patience, credentials, MAX_OPEN_CALLS, Pool.PRIVATE);
+      if (usesAdvertised) {
+        forWorkers.useAdvertisedAddresses();
+      }
+    }
+    return forWorkers;
   }
 
   /** The body of the first 2xx. Cancelling the future ends the attempts. */
@@ -134,6 +171,11 @@ final class Nodes implements AutoCloseable {
     closed = true;
     open.forEach(Call::abandon);
     transport.close();
+    synchronized (this) {
+      if (forWorkers != null) {
+        forWorkers.close();
+      }
+    }
   }
 
   /** One request and its attempts, of which one is open at a time. */
@@ -203,7 +245,7 @@ final class Nodes implements AutoCloseable {
       var left = Collections.max(List.of(patience.minus(spent()), SHORTEST_TRY));
       if (patience.isZero()
           || left.compareTo(TO_ANSWER) >= 0
-          || request.timeout().compareTo(TO_ANSWER) < 0) {
+          || request.timeout().minus(request.pollWait()).compareTo(TO_ANSWER) < 0) {
         return request;
       }
       return request.withTimeout(request.timeout().minus(TO_ANSWER).plus(left));
@@ -288,7 +330,7 @@ final class Nodes implements AutoCloseable {
         told = true;
         delayListener.accept(trouble);
       }
-      Futures.after(pause, this::tryNext);
+      transport.pool.after(pause, this::tryNext);
     }
 
     /** What a failed poll has waited comes off its wait, and not off the patience. */

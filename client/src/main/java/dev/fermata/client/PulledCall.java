@@ -89,8 +89,8 @@ public final class PulledCall {
     return text("lease");
   }
 
-  JsonNode body() {
-    return claimed.path("body");
+  JsonNode claimed() {
+    return claimed;
   }
 
   private String text(String field) {

@@ -56,7 +56,8 @@ public record Query(
 
   /** Every tuple of one channel. */
   public static Query of(String channel, String key) {
-    return new Query(channel, key, null);
+    return new Query(
+        channel, Objects.requireNonNull(key, "A null key would match all keys."), null);
   }
 
   /** Every tuple under every key of the channels that a program declares. */
@@ -71,6 +72,7 @@ public record Query(
 
   /** Only the tuples whose fields equal those of this map or record. */
   public Query matching(Object match) {
+    Objects.requireNonNull(match, "A null match would match all tuples.");
     if (match instanceof Map<?, ?> map && map.values().stream().anyMatch(Is.class::isInstance)) {
       throw new IllegalArgumentException("A match only compares for equality. Use where().");
     }

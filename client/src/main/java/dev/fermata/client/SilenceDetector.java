@@ -24,6 +24,7 @@ final class SilenceDetector {
   /** Each probe lets the slowest one count for this much less. */
   private static final double FADE = 0.9;
 
+  private final Pool pool;
   private final BooleanSupplier isAwaited;
   private final Runnable probe;
   private final Runnable onSilence;
@@ -36,7 +37,8 @@ final class SilenceDetector {
   private double slowestProbeNanos;
 
   /** {@code probe} asks the node anything, and must report the answer to {@link #onProbed}. */
-  SilenceDetector(BooleanSupplier isAwaited, Runnable probe, Runnable onSilence) {
+  SilenceDetector(Pool pool, BooleanSupplier isAwaited, Runnable probe, Runnable onSilence) {
+    this.pool = pool;
     this.isAwaited = isAwaited;
     this.probe = probe;
     this.onSilence = onSilence;
@@ -48,7 +50,7 @@ final class SilenceDetector {
     if (!ticking) {
       ticking = true;
       silentTicks = 0;
-      Futures.after(TICK, this::tick);
+      pool.after(TICK, this::tick);
     }
   }
 
@@ -75,7 +77,7 @@ final class SilenceDetector {
       ticking = false;
       return () -> {};
     }
-    Futures.after(TICK, this::tick);
+    pool.after(TICK, this::tick);
     if (silentTicks != TICKS_UNTIL_PROBING) {
       return () -> {};
     }

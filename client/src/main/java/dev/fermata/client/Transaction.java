@@ -43,8 +43,8 @@ public final class Transaction {
   /** The same from a channel that another namespace has granted. Null is the client's own. */
   public Transaction take(
       @Nullable String namespace, String channel, String key, Object match, long count) {
-    plainTakes.add(
-        new MissCheck.PlainTake(new Query(channel, key, match).in(namespace), false, count));
+    var query = Query.of(channel, key).matching(match).in(namespace);
+    plainTakes.add(new MissCheck.PlainTake(query, false, count));
     return addTake(namespace, channel, key, match, count);
   }
 

@@ -31,7 +31,7 @@ final class Transport implements AutoCloseable {
   /**
    * A node that has sent nothing for so long, and lets a request time out, gets new connections.
    */
-  private static final Duration UNTIL_RECONNECTING = Duration.ofSeconds(5);
+  static final Duration UNTIL_RECONNECTING = Duration.ofSeconds(5);
 
   /** Bounds the addresses that come and go over the years. */
   private static final int MAX_LINKS = 8_192;
@@ -57,6 +57,7 @@ final class Transport implements AutoCloseable {
    */
   private record Place(String url, int number) {}
 
+  final Pool pool;
   private final Credentials credentials;
   private final Backoff untilReconnecting;
   private final HttpClient.Builder builder;
@@ -69,6 +70,11 @@ final class Transport implements AutoCloseable {
   }
 
   Transport(Credentials credentials, boolean tls, Duration untilReconnecting) {
+    this(credentials, tls, untilReconnecting, Pool.COMMON);
+  }
+
+  Transport(Credentials credentials, boolean tls, Duration untilReconnecting, Pool pool) {
+    this.pool = pool;
     this.untilReconnecting = new Backoff(untilReconnecting, untilReconnecting.multipliedBy(16));
     this.credentials = credentials;
     this.builder = HttpClient.newBuilder().connectTimeout(tls ? TO_CONNECT_WITH_TLS : TO_CONNECT);
@@ -126,7 +132,7 @@ final class Transport implements AutoCloseable {
   private CompletableFuture<HttpResponse<byte[]>> sendOver(
       Place place, Link link, HttpRequest request, Duration timeout) {
     var heardAtNanos = new AtomicLong(System.nanoTime());
-    var response = link.http.sendAsync(request, headers -> collecting(heardAtNanos, link));
+    var response = pool.send(link.http, request, headers -> collecting(heardAtNanos, link));
     Futures.whenDone(
         response,
         () -> {

@@ -1,22 +1,16 @@
 package dev.fermata.client;
 
-import static dev.fermata.client.Requests.TO_ANSWER;
-import static dev.fermata.client.Requests.encode;
-import static java.lang.System.Logger.Level.WARNING;
-
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.client.json.CallRequest;
 import dev.fermata.client.json.JsonValues;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +32,8 @@ public final class Worker implements AutoCloseable {
   @FunctionalInterface
   public interface Handler<Q> {
     /**
-     * Returns the answer, or null for an empty one. Any exception but an {@link
-     * AttemptFailedException} fails the attempt with 500.
+     * Returns the answer, or null for an empty one. A {@code String} is sent as text. Anything that
+     * it throws but an {@link AttemptFailedException} fails the attempt with 500.
      */
     @Nullable Object handle(Q request, PulledCall call) throws Exception;
   }
@@ -57,9 +51,13 @@ public final class Worker implements AutoCloseable {
       this.service = service;
     }
 
-    /** Serves an operation. A request that does not fit this type fails with 400. */
+    /**
+     * Serves an operation. A request that does not fit this type fails with 400. So does one with a
+     * value in its path, query or headers for which the type has no component, as {@link
+     * dev.fermata.api.Http} describes them.
+     */
     public <Q> Builder on(String operation, Class<Q> request, Handler<Q> handler) {
-      Handler<JsonNode> reading = (body, call) -> handler.handle(read(body, request), call);
+      Handler<JsonNode> reading = (claimed, call) -> handler.handle(read(claimed, request), call);
       if (handlers.putIfAbsent(operation, reading) != null) {
         throw new IllegalArgumentException("The operation '" + operation + "' has a handler.");
       }
@@ -94,12 +92,13 @@ public final class Worker implements AutoCloseable {
       }
       var worker = new Worker(this);
       worker.claimer.start();
+      worker.endingClaimer.start();
       return worker;
     }
 
-    private static <Q> Q read(JsonNode body, Class<Q> type) {
+    private static <Q> Q read(JsonNode claimed, Class<Q> type) {
       try {
-        return JsonValues.fromJson(body, type);
+        return JsonValues.fromJson(CallRequest.fieldsOf(claimed, type), type);
       } catch (IllegalArgumentException e) {
         throw new AttemptFailedException(400, "The request does not fit: " + e.getMessage());
       }
@@ -108,39 +107,48 @@ public final class Worker implements AutoCloseable {
 
   static final System.Logger LOG = System.getLogger(Worker.class.getName());
 
-  private static final Duration LONG_POLL = Duration.ofSeconds(20);
   private static final Duration AFTER_TROUBLE = Duration.ofSeconds(1);
 
   private final Requests requests;
-  private final String service;
   private final Map<String, Handler<JsonNode>> handlers;
   private final Duration lease;
-  private final int concurrency;
-  private final Semaphore places;
+  private final Places places;
+  private final Claims usualClaims;
+  private final Claims endingClaims;
   private final ExecutorService threads;
   private final Thread claimer;
+  private final Thread endingClaimer;
   private final CompletableFuture<Void> closing = new CompletableFuture<>();
-  private volatile CompletableFuture<?> poll = closing;
-  private String lastTrouble = "";
 
   private Worker(Builder settings) {
-    requests = settings.requests;
-    service = settings.service;
+    var service = settings.service;
+    requests = new Requests(settings.requests.nodes().forWorkers(), false);
     handlers = Map.copyOf(settings.handlers);
     lease = settings.lease;
-    concurrency = settings.concurrency;
-    places = new Semaphore(concurrency);
+    places = new Places(settings.concurrency);
+    usualClaims = new Claims(requests, service, lease, false);
+    endingClaims = new Claims(requests, service, lease, true);
     threads = Executors.newCachedThreadPool(task -> new Thread(task, "fermata-" + service));
     claimer = new Thread(this::claimUntilClosed, "fermata-" + service + "-claims");
+    endingClaimer = new Thread(this::claimEndings, "fermata-" + service + "-endings");
   }
 
-  /** Stops claiming, and returns once the calls that it has claimed are answered. */
+  /** Stops claiming, and returns at once. To end several workers, call this on all, then close. */
+  public void stopClaiming() {
+    closing.complete(null);
+    places.stop();
+    usualClaims.stop();
+  }
+
+  /**
+   * Stops claiming, and returns once the calls that it has claimed are answered. If the cluster
+   * takes no answer for as long as the client's patience, this gives that answer up.
+   */
   @Override
   public void close() {
-    closing.complete(null);
-    poll.cancel(true);
+    stopClaiming();
     try {
-      claimer.join();
+      endingClaimer.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -148,86 +156,50 @@ public final class Worker implements AutoCloseable {
 
   private void claimUntilClosed() {
     try {
-      while (!closing.isDone()) {
-        places.acquireUninterruptibly();
-        int free = 1 + places.drainPermits();
-        try {
-          var calls = closing.isDone() ? null : claim(free);
-          for (int i = 0; calls != null && i < calls.size(); i++, free--) {
-            run(new PulledCall(calls.get(i)));
-          }
-        } finally {
-          places.release(free);
-        }
-      }
+      claim(usualClaims, places::awaitUsual, false);
     } finally {
-      places.acquireUninterruptibly(concurrency);
+      places.drainUsual();
+      endingClaims.stop();
+    }
+  }
+
+  private void claimEndings() {
+    try {
+      claim(endingClaims, places::awaitSpare, true);
+    } finally {
+      places.drainSpare();
       threads.shutdown();
     }
   }
 
-  /** Repeats one claim until its outcome is known. Null if it got no calls. */
-  private @Nullable JsonNode claim(int limit) {
-    var path =
-        "/v1/services/%s/claims/%s?limit=%d&lease=%dms"
-            .formatted(encode(service), UUID.randomUUID(), limit, lease.toMillis());
-    while (!closing.isDone()) {
-      var asked = ask(path, LONG_POLL);
-      poll = asked;
-      if (closing.isDone()) {
-        asked.cancel(true);
-      }
-      try {
-        var calls = asked.join().path("calls");
-        lastTrouble = "";
-        return calls;
-      } catch (CancellationException closed) {
-        break;
-      } catch (CompletionException e) {
-        var cause = Futures.causeOf(e);
-        if (requests.nodes().isClosed()) {
-          closing.complete(null);
-        }
-        pauseAfter(cause);
-        if (cause instanceof RefusedException) {
-          return null;
-        }
+  private void claim(Claims claims, IntSupplier awaitRoom, boolean isSpare) {
+    for (int free = awaitRoom.getAsInt(); free > 0; free = awaitRoom.getAsInt()) {
+      claims.next(free).forEach(call -> run(new PulledCall(call), isSpare));
+      if (requests.nodes().isClosed()) {
+        stopClaiming();
       }
     }
-    // The poll that was cut short may just have got calls, which nobody else would run.
-    return ask(path, Duration.ZERO)
-        .orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((last, failure) -> last == null ? null : last.path("calls"))
-        .join();
   }
 
-  private CompletableFuture<JsonNode> ask(String claim, Duration wait) {
-    var path = claim + "&wait=" + wait.toMillis() + "ms";
-    return requests.askAsync(null, "PUT", path, null, TO_ANSWER.plus(wait), JsonNode.class);
-  }
-
-  private void pauseAfter(Throwable trouble) {
-    var text = String.valueOf(trouble.getMessage());
-    if (!text.equals(lastTrouble)) {
-      LOG.log(WARNING, () -> "Cannot claim calls of '" + service + "', and asks on. " + text);
-    }
-    lastTrouble = text;
-    closing.copy().completeOnTimeout(null, AFTER_TROUBLE.toMillis(), TimeUnit.MILLISECONDS).join();
-  }
-
-  private void run(PulledCall call) {
+  private void run(PulledCall call, boolean isSpare) {
     Handler<JsonNode> missing =
         (body, any) -> {
           throw new AttemptFailedException(501, "This worker has only " + handlers.keySet() + ".");
         };
-    var attempt = new Attempt(requests, call, lease);
+    var attempt = new Attempt(requests, call, lease, closing);
+    places.change(isSpare, 1);
     threads.execute(
         () -> {
           try {
             attempt.run(handlers.getOrDefault(call.operation(), missing));
           } finally {
-            places.release();
+            places.change(isSpare, -1);
           }
         });
+  }
+
+  /** Waits for a moment, or until the future is done. */
+  static void pauseAfterTrouble(CompletableFuture<Void> orUntil) {
+    orUntil.copy().completeOnTimeout(null, AFTER_TROUBLE.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

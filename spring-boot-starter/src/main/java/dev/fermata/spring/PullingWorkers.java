@@ -44,7 +44,8 @@ final class PullingWorkers implements SmartLifecycle, DisposableBean {
   /** Waits for the calls that are running, while the beans that they need still exist. */
   @Override
   public void stop() {
-    running.parallelStream().forEach(Worker::close);
+    running.forEach(Worker::stopClaiming);
+    running.forEach(Worker::close);
     running = List.of();
   }
 
