@@ -1,6 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fermata.api.Http;
 import dev.fermata.api.Is;
 import dev.fermata.api.Mailbox;
 import dev.fermata.client.AttemptFailedException;
@@ -25,11 +26,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Lets the conformance cases drive the Java client. See {@code adapters.py}. */
 public final class JavaAdapter {
   public record Value(long whole, BigDecimal exact, String text) {}
 
+  public record Refund(
+      String order,
+      @Http.Query long cents,
+      @Http.Header("X-Dry-Run") boolean dryRun,
+      String reason) {}
+
+  private final Semaphore unlocked = new Semaphore(0);
   private final List<Map<String, String>> events = new CopyOnWriteArrayList<>();
   private Client client;
   private Worker worker;
@@ -137,9 +148,15 @@ public final class JavaAdapter {
   private void work(String service, Duration lease) {
     var builder = client.worker(service).lease(lease).concurrency(4);
     for (var operation :
-        "echo flaky refuse crash garble later slow vote vote/confirm vote/release".split(" ")) {
+        ("echo flaky refuse crash garble later slow vote vote/confirm vote/release"
+                + " stall letter fatal bloat hog locked")
+            .split(" ")) {
       builder.on(operation, JsonNode.class, this::handle);
     }
+    builder.on(
+        "orders/{order}/refund",
+        Refund.class,
+        (it, call) -> it.order() + " " + it.cents() + " " + it.dryRun() + " " + it.reason());
     worker = builder.start();
   }
 
@@ -154,6 +171,19 @@ public final class JavaAdapter {
       }
       case "refuse" -> throw new AttemptFailedException(422, "no");
       case "crash" -> throw new IllegalStateException("password=hunter2");
+      case "stall" -> Thread.sleep(isFirst ? 5_000 : 0);
+      case "fatal" -> throw new AssertionError();
+      case "bloat" ->
+          throw new AttemptFailedException(422, "x".repeat(2 << 20), Duration.ofSeconds(-5));
+      case "letter" -> {
+        return request.textValue();
+      }
+      case "hog" -> {
+        long until = System.nanoTime() + request.get("whole").asLong() * 1_000_000_000;
+        IntStream.range(0, 1_000).parallel().forEach(any -> parkUntil(until));
+      }
+      case "locked" -> unlocked.acquire();
+      case "vote/confirm" -> unlocked.release(request.at("/request/text").asText().equals("unlock") ? 4 : 0);
       case "garble" -> {
         return Map.of("whole", "none");
       }
@@ -172,6 +202,12 @@ public final class JavaAdapter {
       default -> {}
     }
     return request;
+  }
+
+  private static void parkUntil(long nanos) {
+    while (System.nanoTime() - nanos < 0) {
+      LockSupport.parkNanos(nanos - System.nanoTime());
+    }
   }
 
   private void note(PulledCall call, String what) {

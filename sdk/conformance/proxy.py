@@ -8,6 +8,7 @@ from collections import namedtuple
 
 LOSE = "lose"
 FREEZE = "freeze"
+SILENCE = "silence"
 
 Request = namedtuple("Request", "method path body at")
 
@@ -29,7 +30,10 @@ class Proxies:
         self.plan(method, part_of_path, FREEZE)
 
     def plan(self, method, part_of_path, *faults):
-        """The next such requests each meet one of these: a status, None for no fault, or LOSE for a lost response."""
+        """The next such requests each meet one of these: a status, None for no fault, or LOSE for a lost response.
+
+        With SILENCE the response is lost too, but its connection stays open until the client gives it up.
+        """
         self.faults += [(method, part_of_path, fault) for fault in faults]
 
     def seen(self, method, part_of_path):
@@ -64,7 +68,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
             fault = LOSE
             time.sleep(0.05)
         status, answer = (fault, b'{"detail": "planned"}') if isinstance(fault, int) else self.forward(body)
-        if fault == LOSE:
+        if fault == SILENCE:
+            self.rfile.read(1)
+        if fault in (LOSE, SILENCE):
             self.close_connection = True
             return
         self.send_response(status)

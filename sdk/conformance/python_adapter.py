@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import threading
 import time
 
 import uvicorn
@@ -9,6 +10,7 @@ import uvicorn
 import fermata
 
 events = []
+unlocked = threading.Semaphore(0)
 
 
 def note(call, what):
@@ -25,6 +27,16 @@ def handle(request, call):
             raise fermata.AttemptFailedError(422, "no")
         case "crash":
             raise RuntimeError("password=hunter2")
+        case "stall" if is_first:
+            time.sleep(5)
+        case "fatal":
+            next(iter(()))
+        case "bloat":
+            raise fermata.AttemptFailedError(422, "x" * (2 << 20), retry_after=-5)
+        case "locked":
+            unlocked.acquire()
+        case "vote/confirm" if request["request"]["text"] == "unlock":
+            unlocked.release(4)
         case "garble":
             return {"whole": "none"}
         case "later":
@@ -41,10 +53,26 @@ async def echo(request, call):
     return handle(request, call)
 
 
+async def hog(request, call):
+    """Fills the loop's thread pool, and then blocks the loop itself."""
+    for _ in range(32):
+        asyncio.get_running_loop().run_in_executor(None, time.sleep, request["whole"] / 32)
+    time.sleep(request["whole"])
+    return request
+
+
+def refund(request, call):
+    http = call.http
+    return f"{http.path['order']} {http.query['cents'][0]} {http.headers['x-dry-run']} {request['reason']}"
+
+
 def service_named(name):
     service = fermata.Service(name)
     service.operation("echo")(echo)
-    for operation in "flaky refuse crash garble later slow vote vote/confirm vote/release".split():
+    service.operation("hog")(hog)
+    service.operation("orders/{order}/refund", reads_http=True)(refund)
+    plain = "flaky refuse crash garble later slow vote vote/confirm vote/release stall letter fatal bloat locked"
+    for operation in plain.split():
         service.operation(operation)(handle)
     return service
 

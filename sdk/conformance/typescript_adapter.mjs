@@ -1,11 +1,15 @@
 // Lets the conformance cases drive the TypeScript package. See adapters.py.
+import { execFileSync, spawn } from "node:child_process";
+import { mkdtempSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as fermata from "@fermata/client";
 
 const events = [];
-let client, stop;
+const locked = [];
+let client, stop, unlocking;
 
 function note(call, what) {
   events.push({ workflow: call.workflowId, call: call.id, key: call.idempotencyKey, what });
@@ -20,6 +24,20 @@ const handlers = {
   flaky: (request, _, isFirst) => (isFirst ? fail(503, "not yet", { retryAfterSeconds: 1 }) : request),
   refuse: () => fail(422, "no"),
   crash: () => Promise.reject(new Error("password=hunter2")),
+  stall: (request, _, isFirst) => sleep(isFirst ? 5_000 : 0, request),
+  fatal: () => Promise.reject(null),
+  bloat: () => fail(422, "x".repeat(2 << 20), { retryAfterSeconds: -5 }),
+  letter: (text) => text,
+  locked: (request) => new Promise((resolve) => locked.push(() => resolve(request))),
+  hog: async (request) => {
+    // Each read of a pipe that has no writer holds one of the four threads that also look names up.
+    const pipe = `${mkdtempSync(`${process.env.FERMATA_SDK_INSTALLED}/hog`)}/pipe`;
+    execFileSync("mkfifo", [pipe]);
+    const reads = [1, 2, 3, 4].map(() => readFile(pipe));
+    spawn("sh", ["-c", `sleep ${request.whole}; sleep 1 >"$0"`, pipe]);
+    await Promise.all(reads);
+    return request;
+  },
   garble: () => ({ whole: "none" }),
   later: (_, call) => note(call, `token ${call.answerLater()}`),
   slow: async (request, call) => {
@@ -31,8 +49,16 @@ const handlers = {
 
 function serviceNamed(name) {
   const service = new fermata.Service(name).participant("vote", {
-    prepare: (request, call) => (note(call, "vote"), request.text === "no" ? fail(422, "no") : request),
-    confirm: (call) => note(call, "vote/confirm"),
+    prepare: (request, call) => {
+      note(call, "vote");
+      unlocking = request.text === "unlock" ? call.id : unlocking;
+      return request.text === "no" ? fail(422, "no") : request;
+    },
+    confirm: (call) => {
+      note(call, "vote/confirm");
+      if (call.id === unlocking) locked.splice(0).forEach((unlock) => unlock());
+      return new Map(); // What a confirm returns is no answer.
+    },
     release: (call) => note(call, "vote/release"),
   });
   for (const [operation, handler] of Object.entries(handlers)) {
@@ -42,7 +68,9 @@ function serviceNamed(name) {
       return handler(request, call, isFirst);
     });
   }
-  return service;
+  const refund = ({ reason }, { http }) =>
+    `${http.path.order} ${http.query.get("cents")} ${http.headers["x-dry-run"]} ${reason}`;
+  return service.on("orders/{order}/refund", refund, { readsHttp: true });
 }
 
 const ops = {

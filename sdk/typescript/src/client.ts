@@ -1,5 +1,7 @@
 import type { components, operations } from "./api.generated.js";
 import { RefusedError, WorkflowAbortedError } from "./errors.js";
+import { checkPattern, listParameters, segment } from "./filters.js";
+import { answerOf } from "./json.js";
 import { type Ask, type ClientOptions, Nodes } from "./nodes.js";
 import type { Served } from "./service.js";
 import { Worker, type WorkerOptions } from "./worker.js";
@@ -119,7 +121,9 @@ export class Client {
 
   /** Makes one atomic change, and resolves with its final status. It aborts as `no-match` if a take cannot be met. */
   async transact(id: string, transaction: Transaction, { signal }: Abortable = {}): Promise<Status> {
-    return this.#ask({ method: "PUT", path: `/v1/transactions/${encodeURIComponent(id)}`, body: transaction, signal });
+    const { take, read, absent } = transaction;
+    [take, read, absent].forEach((patterns) => patterns?.forEach(checkPattern));
+    return this.#ask({ method: "PUT", path: `/v1/transactions/${segment(id)}`, body: transaction, signal });
   }
 
   /** Reads all that the queries match, from one snapshot. */
@@ -137,6 +141,7 @@ export class Client {
     queries: Query[],
     { limit = PAGE_ROWS, signal }: Abortable & { limit?: number } = {},
   ): AsyncGenerator<Snapshot<Tuple>> {
+    queries.forEach(checkPattern);
     let after: string | null = null;
     do {
       const body: Body<"read"> = { queries, limit, after };
@@ -156,6 +161,7 @@ export class Client {
     query: Query,
     { limit, after = null, signal }: Abortable & { limit: number; after?: string | null },
   ): Promise<RowPage<Tuple>> {
+    checkPattern(query);
     const page: RowPage<Tuple> = { position: "", rows: [], next: after };
     do {
       const body: Body<"read"> = { queries: [query], limit: limit - page.rows.length, after: page.next };
@@ -173,16 +179,16 @@ export class Client {
   }
 
   /** How many workflows a list has. It is refused if those are over 100,000. */
-  async count({ labels = {}, ...filter }: Filter = {}, { signal }: Abortable = {}): Promise<number> {
-    const query = { ...filter, ...byLabel(labels), count: true, limit: 1 };
+  async count(filter: Filter = {}, { signal }: Abortable = {}): Promise<number> {
+    const query = { ...listParameters(filter), count: true, limit: 1 };
     return (await this.#ask<{ count: number }>({ method: "GET", path: "/v1/workflows", query, signal })).count;
   }
 
   /** Lists workflows, without their results. It is no snapshot. */
-  async *list({ labels = {}, ...filter }: Filter = {}, { signal }: Abortable = {}): AsyncGenerator<Status> {
+  async *list(filter: Filter = {}, { signal }: Abortable = {}): AsyncGenerator<Status> {
     let after: string | undefined;
     do {
-      const query = { ...filter, ...byLabel(labels), after };
+      const query = { ...listParameters(filter), after };
       const page: { workflows: Status[]; next: string | null } = await this.#ask({
         method: "GET",
         path: "/v1/workflows",
@@ -213,13 +219,18 @@ export class Client {
     }
   }
 
-  /** Answers a call that was accepted with `answerLater`. Any status but 2xx is a final failure. 410 says too late. */
-  async reply(token: string, answer: object, { status, signal }: Abortable & { status?: number } = {}): Promise<void> {
+  /** Answers a call that was accepted with `answerLater`. A string is text. Any status but 2xx is a final failure. */
+  async reply(
+    token: string,
+    answer: object | string,
+    { status, signal }: Abortable & { status?: number } = {},
+  ): Promise<void> {
+    const { json, format } = answerOf(answer);
     await this.#ask({
       method: "POST",
-      path: `/v1/replies/${encodeURIComponent(token)}`,
-      query: { status },
-      body: answer,
+      path: `/v1/replies/${segment(token)}`,
+      query: { status, format },
+      json,
       signal,
     });
   }
@@ -252,14 +263,10 @@ export class Client {
   }
 }
 
-function byLabel(labels: Record<string, string>): Record<string, string> {
-  return Object.fromEntries(Object.entries(labels).map(([name, value]) => [`label.${name}`, value]));
-}
-
 function workflow(id: string): string {
-  return `/v1/workflows/${encodeURIComponent(id)}`;
+  return `/v1/workflows/${segment(id)}`;
 }
 
 function message(id: string, mailbox: string, messageId: string): string {
-  return `${workflow(id)}/mailboxes/${encodeURIComponent(mailbox)}/${encodeURIComponent(messageId)}`;
+  return `${workflow(id)}/mailboxes/${segment(mailbox)}/${segment(messageId)}`;
 }

@@ -5,6 +5,7 @@ export { timedId } from "./ids.js";
 export { Decimal, fromJson, toJson } from "./json.js";
 export { listener, type ListenerOptions } from "./listener.js";
 export type { ClientOptions } from "./nodes.js";
-export { Service, type Call, type Handler, type Participant } from "./service.js";
+export type { Http } from "./request.js";
+export { Service, type Call, type Handler, type HandlerOptions, type Participant } from "./service.js";
 export { type TypedClasses, type TypedClient, type TypedService, withTypes } from "./typed.js";
 export type { Worker, WorkerOptions } from "./worker.js";

@@ -1,7 +1,8 @@
 import { createHash, timingSafeEqual } from "node:crypto";
 import type { IncomingMessage, RequestListener } from "node:http";
 import { AttemptFailedError } from "./errors.js";
-import { fromJson, toJson } from "./json.js";
+import { fromJson } from "./json.js";
+import { type Incoming, pathOf } from "./request.js";
 import { type Outcome, type Served, failure } from "./service.js";
 
 export interface ListenerOptions {
@@ -34,10 +35,11 @@ export function listener(service: Served, { secrets }: ListenerOptions): Request
       .catch((error: Error) =>
         failure(error instanceof AttemptFailedError ? error : new AttemptFailedError(400, error.message)),
       )
-      .then(({ status, body, retryAfter, busy }) => {
+      .then(({ status, json, format, retryAfter, busy }) => {
         if (retryAfter) response.setHeader("retry-after", retryAfter);
         if (busy) response.setHeader("fermata-busy", "true");
-        response.writeHead(status, { "content-type": "application/json" }).end(body && toJson(body));
+        response.writeHead(status, { "content-type": format ? "text/plain; charset=utf-8" : "application/json" });
+        response.end(format ? fromJson(json!) : json);
       });
   };
 }
@@ -49,12 +51,19 @@ async function serve(service: Served, request: IncomingMessage, signal: AbortSig
     if (value === undefined) throw new AttemptFailedError(400, `A workflow's call has the header ${name}.`);
     return value;
   };
-  if (request.method !== "POST") throw new AttemptFailedError(405, "Leave the operation's method as POST.");
   const token = header("fermata-reply-token");
-  return service.attempt(fromJson(await bodyOf(request)), token, {
+  const target = (request.url ?? "/").slice(1);
+  const incoming: Incoming = {
+    operation: service.operationAt(pathOf(target)),
+    method: request.method ?? "POST",
+    target,
+    headers: Object.fromEntries(Object.keys(request.headers).map((name) => [name, header(name)])),
+    ownHeaders: optional("fermata-headers")?.split(", ") ?? [],
+    body: { text: await bodyOf(request) },
+  };
+  return service.attempt(incoming, token, {
     id: header("fermata-call"),
     idempotencyKey: optional("idempotency-key") ?? header("fermata-call"),
-    operation: (request.url ?? "/").slice(1),
     workflowId: workflowOf(token),
     namespace: optional("fermata-namespace") ?? "default",
     traceparent: optional("traceparent"),

@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Agent } from "undici";
+import { Addresses } from "./addresses.js";
 import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import { fromJson, toJson } from "./json.js";
 import { Watchdog } from "./watchdog.js";
@@ -24,6 +25,8 @@ export interface Ask {
   path: string;
   query?: Record<string, string | number | boolean | undefined>;
   body?: unknown;
+  /** In place of `body`, its JSON. */
+  json?: string;
   /** How long a node may hold it. */
   waitMs?: number;
   /** How long a node may take beyond that. */
@@ -56,6 +59,7 @@ export class Nodes {
   readonly #urls: string[];
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
   readonly #patienceMs: number;
+  readonly #addresses = new Addresses();
   readonly #agent: Agent;
   readonly #watchdogs: Watchdog[];
   #current = 0;
@@ -75,14 +79,16 @@ export class Nodes {
     if (namespace) this.#headers["fermata-namespace"] = namespace;
     this.#urls = options.urls.map((url) => url.replace(/\/+$/, ""));
     this.#patienceMs = options.patienceMs ?? 60_000;
-    this.#agent = new Agent({ connect: { timeout: 2_000, ca: authority ? readFileSync(authority) : undefined } });
+    this.#agent = new Agent({
+      connect: { timeout: 2_000, ca: authority ? readFileSync(authority) : undefined, lookup: this.#addresses.lookup },
+    });
     this.#watchdogs = this.#urls.map(
       (_, place) => new Watchdog((signal) => this.#send(place, { method: "GET", path: "/health/live", signal })),
     );
   }
 
   async ask<T>(ask: Ask): Promise<Answer<T>> {
-    const body = ask.body === undefined ? undefined : toJson(ask.body);
+    const body = ask.body === undefined ? ask.json : toJson(ask.body);
     const mayHaveWritten = ask.continues || (ask.method !== "GET" && ask.path !== "/v1/reads");
     let inDoubt = ask.continues ?? false;
     let waitMs = ask.waitMs === undefined ? undefined : Math.min(ask.waitMs, MAX_WAIT_MS);
@@ -125,6 +131,11 @@ export class Nodes {
       }
       await sleep(pauseMs, undefined, { signal: ask.signal });
     }
+  }
+
+  /** Learns each node's address while there are threads for that. A failure shows when the node is asked. */
+  lookUpAll(): void {
+    for (const url of this.#urls) this.#addresses.of(new URL(url).hostname).catch(() => {});
   }
 
   async close(): Promise<void> {

@@ -8,7 +8,7 @@ import {
   type Transaction,
 } from "./client.js";
 import type { ClientOptions } from "./nodes.js";
-import { type Call, type Participant, type Served, Service } from "./service.js";
+import { type Call, type HandlerOptions, type Participant, type Served, Service } from "./service.js";
 
 /** The shape of what `fermata types` writes. */
 export interface Types {
@@ -86,10 +86,11 @@ type TypedHandler<O extends Operations[string]> = (
 
 /** A `Service` whose handlers must fit the operations that the deployed programs call. */
 export interface TypedService<Ops extends Operations> extends Served {
-  on<O extends keyof Ops>(operation: O, handler: TypedHandler<Ops[O]>): this;
+  on<O extends keyof Ops>(operation: O, handler: TypedHandler<Ops[O]>, options?: HandlerOptions): this;
   participant<O extends keyof Ops>(
     operation: O,
     participant: Omit<Participant<never>, "prepare"> & { prepare: TypedHandler<Ops[O]> },
+    options?: HandlerOptions,
   ): this;
 }
 

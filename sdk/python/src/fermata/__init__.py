@@ -5,6 +5,7 @@ from ._client import Client
 from ._errors import AttemptFailedError, RefusedError, UnknownOutcomeError, WorkflowAbortedError
 from ._ids import timed_id
 from ._json import from_json, to_json
+from ._request import Http
 from ._service import Call, Service
 from ._types import Change, ChangePage, Is, Put, Query, Row, RowPage, Snapshot, Status, Take
 from ._worker import Worker
@@ -15,6 +16,7 @@ __all__ = [
     "Change",
     "ChangePage",
     "Client",
+    "Http",
     "Is",
     "Put",
     "Query",

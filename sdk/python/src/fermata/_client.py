@@ -3,6 +3,8 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any, Self, cast
 
 from ._errors import RefusedError, WorkflowAbortedError
+from ._filters import check_patterns, list_parameters
+from ._json import format_of
 from ._nodes import LONG_POLL_SECONDS, Nodes, segment
 from ._service import Service
 from ._types import ChangePage, Put, Query, RowPage, Snapshot, Status, Take
@@ -14,7 +16,8 @@ class Client:
 
     A call whose outcome is unknown is repeated on another node for as long as `patience`, which is safe because the
     caller chooses the ids. It ends in an answer, a `RefusedError` or an `UnknownOutcomeError`. Cancelling its task
-    stops the asking, but not what a node has already been asked to do.
+    stops the asking, but not what a node has already been asked to do. One client serves any number of event loops,
+    also in the processes that this one forks.
 
     `token`, `authority` (the path of `authority.pem`) and `namespace` default to the variables `FERMATA_TOKEN`,
     `FERMATA_AUTHORITY` and `FERMATA_NAMESPACE`.
@@ -97,6 +100,7 @@ class Client:
         absent: Sequence[Take] = (),
     ) -> Status:
         """Makes one atomic change, and returns its final status. It aborts as `no-match` if a take cannot be met."""
+        check_patterns([*take, *read, *absent])
         parts: dict[str, Sequence[object]] = {"take": take, "put": put, "read": read, "absent": absent}
         body = {name: list(part) for name, part in parts.items() if part}
         _, status = await self._nodes.ask("PUT", f"/v1/transactions/{segment(id)}", body)
@@ -113,6 +117,7 @@ class Client:
 
     async def pages(self, *queries: Query, limit: int = 10_000) -> AsyncIterator[Snapshot]:
         """The same, a page at a time. The snapshot lasts at least 30 s."""
+        check_patterns(queries)
         after = None
         while True:
             _, page = await self._nodes.ask("POST", "/v1/reads", {"queries": queries, "limit": limit, "after": after})
@@ -122,6 +127,7 @@ class Client:
 
     async def page(self, query: Query, *, limit: int, after: str | None = None) -> RowPage:
         """Reads one page of a query's rows, in its order. Only the last is short. `after` is the `next` before it."""
+        check_patterns([query])
         page = RowPage(position="", rows=[], next=after)
         while True:
             body = {"queries": [query], "limit": limit - len(page["rows"]), "after": page["next"]}
@@ -132,7 +138,7 @@ class Client:
 
     async def count(self, *, labels: Mapping[str, str] | None = None, **filters: str | int | bool) -> int:
         """How many workflows a list has. It is refused if those are over 100,000."""
-        query: dict[str, str | int | bool] = {**filters, **_by_label(labels), "count": True, "limit": 1}
+        query: dict[str, str | int | bool] = {**list_parameters(labels, filters), "count": True, "limit": 1}
         _, page = await self._nodes.ask("GET", "/v1/workflows", query=query)
         return cast(int, page["count"])
 
@@ -140,7 +146,7 @@ class Client:
         self, *, labels: Mapping[str, str] | None = None, **filters: str | int | bool
     ) -> AsyncIterator[Status]:
         """Lists workflows, without their results. The filters are those of `GET /v1/workflows`, such as `state`."""
-        query = {**filters, **_by_label(labels)}
+        query = list_parameters(labels, filters)
         while True:
             _, page = await self._nodes.ask("GET", "/v1/workflows", query=query)
             for status in page["workflows"]:
@@ -160,8 +166,9 @@ class Client:
             yield page
 
     async def reply(self, token: str, answer: object, *, status: int = 200) -> None:
-        """Answers a call that was accepted with `answer_later`. Any status but 2xx is a final failure."""
-        await self._nodes.ask("POST", f"/v1/replies/{segment(token)}", answer, query={"status": status})
+        """Answers a call that was accepted with `answer_later`. A `str` is text. Any status but 2xx is final."""
+        query: dict[str, str | int | None] = {"status": status, "format": format_of(answer)}
+        await self._nodes.ask("POST", f"/v1/replies/{segment(token)}", answer, query=query)
 
     def worker(self, service: Service, *, concurrency: int = 16, lease: float = 30) -> Worker:
         """A worker for a service that is deployed as `NAME=pull`. It runs so many calls at once.
@@ -177,10 +184,6 @@ class Client:
                 return status["result"]
             if status["state"] == "aborted":
                 raise WorkflowAbortedError(status)
-
-
-def _by_label(labels: Mapping[str, str] | None) -> dict[str, str]:
-    return {f"label.{name}": value for name, value in (labels or {}).items()}
 
 
 def _workflow(id: str) -> str:

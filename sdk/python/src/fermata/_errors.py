@@ -1,7 +1,20 @@
+from typing import Any
+
 from ._types import Status
 
 
-class RefusedError(Exception):
+class _Error(Exception):
+    """Survives pickling, as on its way out of a process pool, whatever arguments its constructor takes."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _restore, (type(self), self.args), self.__dict__
+
+
+def _restore(kind: type[_Error], arguments: tuple[Any, ...]) -> _Error:
+    return kind.__new__(kind, *arguments)
+
+
+class RefusedError(_Error):
     """A node said no, and this call has changed nothing.
 
     The exception is a message that its workflow has refused (422) or left unanswered (410 with `recorded`).
@@ -13,11 +26,11 @@ class RefusedError(Exception):
         self.recorded = recorded
 
 
-class UnknownOutcomeError(Exception):
+class UnknownOutcomeError(_Error):
     """The call may have taken effect. Make it again with the same id; a fresh id could do it twice."""
 
 
-class WorkflowAbortedError(Exception):
+class WorkflowAbortedError(_Error):
     """The workflow has ended, and has changed nothing."""
 
     def __init__(self, status: Status) -> None:
@@ -26,7 +39,7 @@ class WorkflowAbortedError(Exception):
         self.reason = status["reason"]
 
 
-class AttemptFailedError(Exception):
+class AttemptFailedError(_Error):
     """Raised by a handler to fail an attempt with an HTTP status. The message is kept in the workflow's journal.
 
     By default an idempotent call is then retried if the status is 408, 429 or 5xx, and no sooner than

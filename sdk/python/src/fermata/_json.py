@@ -1,14 +1,22 @@
 import dataclasses
 import datetime
 import decimal
+import uuid
 from typing import Any
 
 import simplejson
 
+# A node accepts no longer number, so a larger one keeps its exponent.
+_MAX_DIGITS = 400
+
 
 def from_json(text: str | bytes) -> Any:
-    """A number with a fraction is a `float` if that prints as the same value, and otherwise a `Decimal`."""
-    return simplejson.loads(text, parse_float=_fraction)
+    """Reads a whole number beyond 2^53 as an `int`, also if it has an exponent.
+
+    Any other number with a fraction or an exponent is a `float` if that has the same digits and scale, and otherwise
+    a `Decimal`.
+    """
+    return simplejson.loads(text, parse_float=_number)
 
 
 def to_json(value: object) -> str:
@@ -16,9 +24,20 @@ def to_json(value: object) -> str:
     return simplejson.dumps(value, allow_nan=False, default=_plain, separators=(",", ":"))
 
 
-def _fraction(digits: str) -> float | decimal.Decimal:
-    exact = decimal.Decimal(digits)
-    return float(digits) if decimal.Decimal(repr(float(digits))) == exact else exact
+def format_of(answer: object) -> str | None:
+    """The `format` under which a node reads an answer. A `str` is text, and raises a `ValueError` if it is none."""
+    if not isinstance(answer, str):
+        return None
+    answer.encode()
+    return "text"
+
+
+def _number(text: str) -> int | float | decimal.Decimal:
+    exact = decimal.Decimal(text)
+    parts = exact.as_tuple()
+    if int(parts.exponent) >= 0 and exact.copy_abs() >= 2**53:
+        return int(exact) if exact.adjusted() < _MAX_DIGITS else exact
+    return float(text) if decimal.Decimal(repr(float(text))).as_tuple() == parts else exact
 
 
 def _plain(value: Any) -> object:
@@ -26,4 +45,6 @@ def _plain(value: Any) -> object:
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if isinstance(value, (datetime.date, datetime.time)):
         return value.isoformat()
+    if isinstance(value, uuid.UUID):
+        return str(value)
     raise TypeError(f"A {type(value).__name__} has no JSON.")

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import random
 import re
 import ssl
@@ -9,6 +10,7 @@ from typing import Any
 
 import httpx
 
+from . import _background
 from ._errors import RefusedError, UnknownOutcomeError
 from ._json import from_json, to_json
 from ._watchdog import Watchdog
@@ -25,6 +27,20 @@ _SHORTEST_HOLD_SECONDS = 0.5
 def segment(text: str) -> str:
     """Encodes one segment of a path. Dots are encoded too, or an id such as ".." would be a step up."""
     return urllib.parse.quote(text, safe="").replace(".", "%2E")
+
+
+class _Connections:
+    """Those of one process. They are used only on its background loop."""
+
+    def __init__(self, urls: Sequence[str], headers: Mapping[str, str], tls: ssl.SSLContext) -> None:
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=100)
+        self.http = httpx.AsyncClient(headers=headers, verify=tls, limits=limits, trust_env=False)
+        self.watchdogs = [Watchdog(self.http, url) for url in urls]
+
+    async def close(self) -> None:
+        for watchdog in self.watchdogs:
+            await watchdog.close()
+        await self.http.aclose()
 
 
 class Nodes:
@@ -45,22 +61,23 @@ class Nodes:
         self._urls = [url.rstrip("/") for url in urls]
         self._patience = patience
         self._current = 0
-        self._http = httpx.AsyncClient(
-            headers=headers,
-            verify=ssl.create_default_context(cafile=authority or None),
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
-            trust_env=False,
-        )
-        self._watchdogs = [Watchdog(self._http, url) for url in self._urls]
-
-    @property
-    def is_closed(self) -> bool:
-        return self._http.is_closed
+        self._headers = headers
+        self._tls = ssl.create_default_context(cafile=authority or None)
+        self._by_process: dict[int, _Connections] = {}
+        self.is_closed = False
 
     async def close(self) -> None:
-        for watchdog in self._watchdogs:
-            await watchdog.close()
-        await self._http.aclose()
+        self.is_closed = True
+        await _background.start(self._close())
+
+    async def _close(self) -> None:
+        if os.getpid() in self._by_process:
+            await self._by_process[os.getpid()].close()
+
+    def _connections(self) -> _Connections:
+        if os.getpid() not in self._by_process:
+            self._by_process[os.getpid()] = _Connections(self._urls, self._headers, self._tls)
+        return self._by_process[os.getpid()]
 
     async def ask(
         self,
@@ -80,6 +97,18 @@ class Nodes:
         """
         content = b"" if body is None else to_json(body).encode()
         params = {name: value for name, value in (query or {}).items() if value is not None}
+        return await _background.start(self._ask(method, path, content, params, wait, try_seconds, continues))
+
+    async def _ask(
+        self,
+        method: str,
+        path: str,
+        content: bytes,
+        params: dict[str, str | int | bool],
+        wait: float | None,
+        try_seconds: float,
+        continues: bool,
+    ) -> tuple[int, Any]:
         may_have_written = continues or (method != "GET" and path != "/v1/reads")
         in_doubt = continues
         left = min(wait or 0, _MAX_WAIT_SECONDS)
@@ -94,11 +123,17 @@ class Nodes:
             try:
                 url = self._urls[place] + path
                 marks = {"fermata-repeat": "true"} if in_doubt else None
-                request = self._http.request(
+                connections = self._connections()
+                request = connections.http.request(
                     method, url, params=params, content=content, headers=marks, timeout=timeout
                 )
+                watchdog = connections.watchdogs[place]
                 # The last node of each round gets its full time, so a link that is too slow for probes still serves.
-                response = await (self._watchdogs[place].watch(request) if tries % len(self._urls) else request)
+                response = await (watchdog.watch(request) if tries % len(self._urls) else request)
+            except RuntimeError:
+                if not self.is_closed:
+                    raise
+                break
             except (httpx.TransportError, OSError) as error:
                 in_doubt |= not isinstance(error, (httpx.ConnectError, httpx.ConnectTimeout))
                 trouble = str(error) or type(error).__name__

@@ -1,21 +1,42 @@
 import asyncio
-import contextlib
-import uuid
+import random
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from dataclasses import dataclass, field
 
+from . import _background
+from ._claims import AFTER_TROUBLE_SECONDS, Claims
 from ._errors import AttemptFailedError, RefusedError, UnknownOutcomeError
-from ._nodes import LONG_POLL_SECONDS, TRY_SECONDS, Nodes, segment
+from ._json import format_of
+from ._nodes import TRY_SECONDS, Nodes
+from ._request import body_of, http_of
 from ._service import LOG, Call, Outcome, Service
 from ._types import Object
 
-_AFTER_TROUBLE_SECONDS = 1
+# Confirms and releases have a few places more, since the calls in all others may be waiting for their locks.
+_MAX_SPARE_PLACES = 4
+
+# Each open request has a connection, and a thousand new ones would hold up the heartbeats. A post that takes longer
+# than the second of these counts no more, so that a shard without a leader delays only its own answers.
+_MAX_NEW_POSTS = 16
+_NEW_POST_SECONDS = 1
+
+
+@dataclass
+class _Places:
+    """Some places, and the claims that fill them."""
+
+    claims: Claims
+    size: int
+    running: set[asyncio.Task[None]] = field(default_factory=set)
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Worker:
     """Claims as many calls as it has room for, sends their heartbeats, and posts their answers.
 
     Get one from `Client.worker`. Either await `run`, or use it with `async with` to work in the background.
+    Only its handlers run on your event loop.
     """
 
     def __init__(self, nodes: Nodes, service: Service, concurrency: int, lease: float) -> None:
@@ -25,113 +46,148 @@ class Worker:
             raise ValueError("A lease lasts from a second to a day.")
         self._nodes = nodes
         self._service = service
-        self._concurrency = concurrency
         self._lease = lease
-        self._threads = ThreadPoolExecutor(concurrency, thread_name_prefix=f"fermata-{service.name}")
-        self._running: set[asyncio.Task[None]] = set()
-        self._stopping = asyncio.Event()
-        self._last_trouble = ""
+        self._usual = _Places(Claims(nodes, service.name, lease, False), concurrency)
+        self._spare = _Places(Claims(nodes, service.name, lease, True), min(concurrency, _MAX_SPARE_PLACES))
+        self._threads = ThreadPoolExecutor(concurrency + self._spare.size, f"fermata-{service.name}")
+        self._new_posts = asyncio.Semaphore(_MAX_NEW_POSTS)
 
     async def __aenter__(self) -> "Worker":
-        self._claimer = asyncio.create_task(self._claim_until_stopped())
+        self._handlers_loop = asyncio.get_running_loop()
+        self._working = _background.start(self._work())
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        """Stops claiming, and returns once the calls that it has claimed are answered."""
-        self._stopping.set()
-        await self._claimer
+        """Stops claiming, and returns once the calls that it has claimed are answered.
+
+        If the cluster takes no answer for as long as the client's patience, this gives that answer up.
+        """
+        _background.loop().call_soon_threadsafe(self._stop_claiming, self._usual)
+        await asyncio.shield(self._working)
 
     async def run(self) -> None:
         """Works until its task is cancelled, as by Ctrl-C, and then finishes the calls that it has claimed."""
         async with self:
-            await asyncio.shield(self._claimer)
+            await asyncio.shield(self._working)
 
-    def _goes_on(self) -> bool:
-        return not self._stopping.is_set() and not self._nodes.is_closed
-
-    async def _claim_until_stopped(self) -> None:
-        while self._goes_on():
-            self._running = {task for task in self._running if not task.done()}
-            if room := self._concurrency - len(self._running):
-                self._running.update(asyncio.create_task(self._run(call)) for call in await self._claim(room))
-            else:
-                await asyncio.wait(self._running, return_when=asyncio.FIRST_COMPLETED)
-        await asyncio.gather(*self._running)
-        self._threads.shutdown()
-
-    async def _claim(self, limit: int) -> list[Object]:
-        """Repeats one claim until its outcome is known."""
-        path = f"/v1/services/{segment(self._service.name)}/claims/{uuid.uuid4()}"
-        query: dict[str, str | int] = {"limit": limit, "lease": f"{round(self._lease * 1000)}ms"}
-        while self._goes_on():
-            poll = asyncio.create_task(self._nodes.ask("PUT", path, query=query, wait=LONG_POLL_SECONDS))
-            if not await self._ends_before_the_stop(poll):
-                break
-            try:
-                calls: list[Object] = poll.result()[1]["calls"]
-                self._last_trouble = ""
-                return calls
-            except (RefusedError, UnknownOutcomeError, ValueError) as trouble:
-                await self._pause_after(str(trouble))
-                if isinstance(trouble, RefusedError):
-                    return []
-        # The poll that was cut short may just have got calls, which nobody else would run.
+    async def _work(self) -> None:
+        endings = asyncio.create_task(self._fill(self._spare, self._can_claim_no_more))
         try:
-            calls = (await asyncio.wait_for(self._nodes.ask("PUT", path, query=query), TRY_SECONDS))[1]["calls"]
-            return calls
-        except (RefusedError, UnknownOutcomeError, TimeoutError):
-            return []
+            await self._fill(self._usual, lambda: True)
+        finally:
+            self._stop_claiming(self._spare)
+        await endings
+        self._threads.shutdown(wait=False)
 
-    async def _ends_before_the_stop(self, task: asyncio.Task[Any]) -> bool:
-        stop: asyncio.Task[Any] = asyncio.create_task(self._stopping.wait())
-        _, pending = await asyncio.wait((task, stop), return_when=asyncio.FIRST_COMPLETED)
-        for other in pending:
-            other.cancel()
-        return task not in pending
+    def _can_claim_no_more(self) -> bool:
+        return len(self._usual.running) >= (self._usual.size if self._usual.claims.goes_on else 1)
 
-    async def _pause_after(self, trouble: str) -> None:
-        if trouble != self._last_trouble:
-            LOG.warning("Cannot claim calls of '%s', and asks on. %s", self._service.name, trouble)
-        self._last_trouble = trouble
-        await self._ends_before_the_stop(asyncio.create_task(asyncio.sleep(_AFTER_TROUBLE_SECONDS)))
+    def _stop_claiming(self, places: _Places) -> None:
+        places.claims.stop()
+        self._note_change()
+
+    def _note_change(self) -> None:
+        self._usual.changed.set()
+        self._spare.changed.set()
+
+    async def _fill(self, places: _Places, are_needed: Callable[[], bool]) -> None:
+        """Returns once their claims have stopped and their calls have ended."""
+        while places.claims.goes_on or places.running:
+            places.changed.clear()
+            if self._handlers_loop.is_closed():
+                self._stop_claiming(places)
+                return
+            if places.claims.goes_on and len(places.running) < places.size and are_needed():
+                for claimed in await places.claims.next(places.size - len(places.running)):
+                    attempt = asyncio.create_task(self._run(claimed))
+                    places.running.add(attempt)
+                    attempt.add_done_callback(places.running.discard)
+                    attempt.add_done_callback(lambda _: self._note_change())
+                self._note_change()
+            else:
+                await places.changed.wait()
 
     async def _run(self, claimed: Object) -> None:
-        call = Call(
-            id=claimed["call"],
-            idempotency_key=claimed["key"],
-            operation=claimed["operation"],
-            workflow_id=claimed["workflow"],
-            namespace=claimed["namespace"],
-            traceparent=claimed.get("traceparent"),
-            reply_token=claimed["token"],
-        )
-        beats = asyncio.create_task(self._beat(call, claimed["lease"]))
+        call, lease = _call_of(claimed), claimed["lease"]
+        beats = asyncio.create_task(self._beat(call, lease))
         try:
-            await self._post(call, claimed["lease"], await self._service.attempt(claimed["body"], call, self._threads))
+            if await self._is_refused(call, lease, await self._outcome_of(claimed, call)):
+                await self._is_refused(call, lease, Outcome.of(AttemptFailedError(500, "Its answer was refused.")))
         finally:
             beats.cancel()
 
-    async def _post(self, call: Call, lease: str, outcome: Outcome) -> None:
-        """Gives up after the client's patience. The call's lease then runs out."""
-        query: dict[str, str | int] = {"status": outcome.status, "lease": lease}
-        query.update(retryAfter=outcome.retry_after, busy=outcome.busy)
+    async def _outcome_of(self, claimed: Object, call: Call) -> Outcome:
         try:
-            await self._nodes.ask("POST", f"/v1/replies/{call.reply_token}", outcome.body, query=query)
-        except (RefusedError, UnknownOutcomeError) as error:
-            status = error.status if isinstance(error, RefusedError) else 0
-            if status != 410:
-                LOG.error("The outcome of %s for %s was not taken: %s", call.operation, call.workflow_id, error)
-            if outcome.status == 200 and status in (400, 413):
-                await self._post(call, lease, Outcome.of(AttemptFailedError(500, "Its answer was refused.")))
+            request = body_of(claimed["text"], call.http) if "text" in claimed else claimed["body"]
+            attempt = self._service.attempt(request, call, self._threads)
+            return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(attempt, self._handlers_loop))
+        except AttemptFailedError as failed:
+            return Outcome.of(failed)
+        except (Exception, asyncio.CancelledError, KeyboardInterrupt) as error:
+            # Nothing cancels this task, so it was the handler's.
+            LOG.exception("%s was cut short for the workflow %s", call.operation, call.workflow_id)
+            return Outcome.of_bug(error)
+
+    async def _is_refused(self, call: Call, lease: str, outcome: Outcome) -> bool:
+        """Posts an outcome until the cluster decides about it, and says whether it was refused for its form.
+
+        A round lasts for the client's patience. One that begins after the lease has ended, or after the worker was told
+        to stop, is the last.
+        """
+        while True:
+            is_last = call.cancelled or not self._usual.claims.goes_on
+            try:
+                await self._post(call, lease, outcome)
+                return False
+            except RefusedError as refusal:
+                if refusal.status != 410:
+                    LOG.error("The outcome of %s for %s is refused: %s", call.operation, call.workflow_id, refusal)
+                return refusal.status in (400, 413)
+            except (UnknownOutcomeError, ValueError) as error:
+                fate = "may be lost" if is_last else "is posted again"
+                LOG.error("The outcome of %s for %s %s: %s", call.operation, call.workflow_id, fate, error)
+                if is_last:
+                    return False
+            await asyncio.sleep(AFTER_TROUBLE_SECONDS)
+
+    async def _post(self, call: Call, lease: str, outcome: Outcome) -> None:
+        query: dict[str, str | int | None] = {"status": outcome.status, "lease": lease}
+        query.update(retryAfter=outcome.retry_after, busy=outcome.busy, format=format_of(outcome.body))
+        path = f"/v1/replies/{call.reply_token}"
+        async with self._new_posts:
+            post = asyncio.create_task(self._nodes.ask("POST", path, outcome.body, query=query))
+            await asyncio.wait([post], timeout=_NEW_POST_SECONDS)
+        await post
 
     async def _beat(self, call: Call, lease: str) -> None:
-        """A try is short, so that a frozen node leaves time to ask the next."""
+        """A try is short, so that a frozen node leaves time to ask the next.
+
+        Calls that came together do not beat together, since each heartbeat would then need a connection of its own.
+        """
         path = f"/v1/replies/{call.reply_token}/heartbeat"
-        while not call.cancelled:
-            await asyncio.sleep(self._lease / 3)
+        share = random.uniform(0.25, 1)
+        while not call.cancelled and not self._nodes.is_closed and not self._handlers_loop.is_closed():
+            await asyncio.sleep(share * self._lease / 3)
+            share = 1
             try:
-                with contextlib.suppress(UnknownOutcomeError):
-                    try_seconds = min(self._lease / 6, TRY_SECONDS)
-                    await self._nodes.ask("POST", path, query={"lease": lease}, try_seconds=try_seconds)
-            except RefusedError as refusal:
-                call.cancelled = refusal.status == 410
+                try_seconds = min(self._lease / 6, TRY_SECONDS)
+                await self._nodes.ask("POST", path, query={"lease": lease}, try_seconds=try_seconds)
+            except (RefusedError, UnknownOutcomeError, ValueError) as error:
+                call.cancelled = isinstance(error, RefusedError) and error.status == 410
+                if not call.cancelled:
+                    LOG.warning("A heartbeat of %s for %s has failed. %s", call.operation, call.workflow_id, error)
+
+
+def _call_of(claimed: Object) -> Call:
+    operation, headers = claimed["operation"], claimed.get("headers", {})
+    own_headers = [] if claimed.get("ending") else [name for name in headers if name != "content-type"]
+    return Call(
+        id=claimed["call"],
+        idempotency_key=claimed["key"],
+        operation=operation,
+        workflow_id=claimed["workflow"],
+        namespace=claimed["namespace"],
+        traceparent=claimed.get("traceparent"),
+        reply_token=claimed["token"],
+        http=http_of(operation, claimed.get("method", "POST"), claimed.get("target", operation), headers, own_headers),
+    )

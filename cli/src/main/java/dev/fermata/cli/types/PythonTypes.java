@@ -190,7 +190,7 @@ record PythonTypes(Schemas schemas) {
   }
 
   private String operation(Map.Entry<String, JsonNode> named) {
-    return "(self, name: %s) -> _ft.Register[%s, %s]"
+    return "(self, name: %s, *, reads_http: bool = False) -> _ft.Register[%s, %s]"
         .formatted(
             literal(named.getKey()),
             type(named.getValue().path("request")),
