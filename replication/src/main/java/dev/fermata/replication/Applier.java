@@ -25,6 +25,8 @@ final class Applier<C, R> {
   /** The next save starts early once this many bytes were applied or written since the last. */
   static final long SAVE_BYTES = 4 << 20;
 
+  private static final long MAX_UNSAVED_BYTES = 8 * SAVE_BYTES;
+
   /**
    * A save wakes about ten threads on three nodes, however little it holds. So it is put off while
    * it would cover fewer entries than this, which a new leader can apply in one slice.
@@ -127,6 +129,15 @@ final class Applier<C, R> {
 
   boolean hasUnsaved() {
     return bytesSinceSave > 0;
+  }
+
+  /**
+   * Whether no further entry of a backlog may be applied before a save. An entry's writes may take
+   * many times its size, so a bound on the entries is no bound on them.
+   */
+  boolean mustSaveFirst(boolean isShortOfMemory) {
+    long maxBytes = isShortOfMemory ? host.settings.batchBytes() : MAX_UNSAVED_BYTES;
+    return hasUnsaved() && store.unsavedBytes() > maxBytes;
   }
 
   boolean isSaveDue() {

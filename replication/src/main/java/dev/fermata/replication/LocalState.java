@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.replication.disk.Change;
+import dev.fermata.replication.host.Backlog;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.Rule;
 import dev.fermata.replication.microraft.Engine;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: the state never reaches beyond the committed log. The log is trimmed only as far
  * as the state is flushed, so the two together always hold every committed command. Committed
- * entries are neither applied nor queued only while the state is repaired, catches up after a copy
- * or an upgrade, or {@link #isOutdated}.
+ * entries are neither applied nor queued only while the state is repaired, catches up after a copy,
+ * an upgrade or a start with a long log, or {@link #isOutdated}.
  */
 final class LocalState<C extends MessageLite, R> {
   private static final long CONGESTED_BYTES = 32 << 20;
@@ -35,6 +36,7 @@ final class LocalState<C extends MessageLite, R> {
   private final int group;
   private final Function<StateHead, Applier<C, R>> appliers;
   private final FlushSchedule flushes;
+  private final Backlog.Account memory;
   private final Runnable resume;
   private final BooleanSupplier isStopped;
 
@@ -72,6 +74,7 @@ final class LocalState<C extends MessageLite, R> {
     this.resume = resume;
     repair = new StateRepair(host, group);
     flushes = new FlushSchedule(host);
+    memory = host.backlog.open(group);
     committed = applier.position();
     log = recovery.replay(entry -> replay(entry, recovery.beginsFromACopy()), onDurable);
     applier.store.onFailedRead(resume);
@@ -109,7 +112,13 @@ final class LocalState<C extends MessageLite, R> {
     if (lacksMissedEntries()) {
       unapplied.awaitNoDiffUpTo(missedUpTo);
     }
-    unapplied.work(leads || !isOfThisFormat() || appliesWithoutDiffs(behind, knowsALeader));
+    unapplied.work(
+        leads || !isOfThisFormat() || appliesWithoutDiffs(behind, knowsALeader),
+        mustShrink(),
+        memory.lacksRoomForWrites());
+    if (!leads && !repair.isNeeded() && applier.mustSaveFirst(charged().lacksRoomForWrites())) {
+      unapplied.saveToGoOn(); // By the next tick it might have had to refuse an append.
+    }
     if (behind) {
       loadUnapplied();
     }
@@ -117,7 +126,7 @@ final class LocalState<C extends MessageLite, R> {
 
   /** A diff of another release's leader holds bytes that this one would not have stored. */
   void onDiff(ByteString sealed) {
-    if (isOfThisFormat()) {
+    if (isOfThisFormat() && !isOutOfMemory()) {
       unapplied.onDiff(sealed);
     }
   }
@@ -168,16 +177,19 @@ final class LocalState<C extends MessageLite, R> {
   }
 
   /**
-   * An outdated replica may have stored more log than the heap could apply without a save. Its
-   * state is then a copy, or lies before a raise, and catches up in batches after the start.
+   * Applies as much of the log as the heap can take without a save. The state catches up on the
+   * rest in batches after the start. So does one that is a copy, or lies before a raise.
    */
   private void replay(Entry entry, boolean fromACopy) {
     committed = committed.after(entry);
     flushes.onCommitted(entry.getSerializedSize());
     boolean later = fromACopy || committed.format() != applier.position().format();
+    boolean isNext = applier.index() == committed.index() - 1;
+    boolean fits = isNext && !applier.mustSaveFirst(memory.lacksRoomForWrites());
     try {
-      if (!later && !applier.store.isUnreadable() && !isOutdated()) {
+      if (!later && fits && !applier.store.isUnreadable() && !isOutdated()) {
         applier.apply(entry);
+        memory.set(0, applier.store.heapBytes());
       }
     } catch (DamagedStoreException _) {
       // The store is now unreadable, and the first tick begins its repair.
@@ -192,7 +204,7 @@ final class LocalState<C extends MessageLite, R> {
     if (flushes.isTimeToCheckTheBudget() && log.trimToTheBudget(store.flushedIndex())) {
       flushes.hurry();
     }
-    if (applier.isSaveDue()) {
+    if (applier.isSaveDue() || (mustShrink() && applier.hasUnsaved() && !store.isSaving())) {
       applier.save(log, sharer, resume);
     }
     long saved = store.savedIndex();
@@ -326,7 +338,25 @@ final class LocalState<C extends MessageLite, R> {
   }
 
   boolean isCongested() {
-    return Math.max(log.unsyncedBytes(), unwrittenBytes()) > CONGESTED_BYTES;
+    return Math.max(log.unsyncedBytes(), unwrittenBytes()) > CONGESTED_BYTES || isOutOfMemory();
+  }
+
+  /** A damaged state may be unable to apply its entries, so it cannot be made to give way. */
+  private boolean mustShrink() {
+    return charged().mustShrink() && !repair.isNeeded();
+  }
+
+  private boolean isOutOfMemory() {
+    return charged().isFull() && !repair.isNeeded();
+  }
+
+  private Backlog.Account charged() {
+    if (applier.store.isUnreadable()) {
+      memory.set(log.unsyncedBytes(), 0);
+    } else {
+      memory.set(log.unsyncedBytes() + unapplied.heapBytes(), applier.store.heapBytes());
+    }
+    return memory;
   }
 
   long unwrittenBytes() {

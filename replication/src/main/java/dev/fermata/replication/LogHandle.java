@@ -137,6 +137,11 @@ final class LogHandle<C extends MessageLite, R> implements Log<C, R> {
   }
 
   @Override
+  public boolean isShortOfMemory() {
+    return host.backlog.isExhausted() && backlogBytes() > host.settings.batchBytes();
+  }
+
+  @Override
   public boolean wasHandedTheLead() {
     ProposalBatcher<C, R> batcher = batcher();
     return batcher != null && batcher.leadership.wasHandedOver();

@@ -234,6 +234,7 @@ public final class Replicas implements Logs {
 
   private void erase(int group, LogHead remains) {
     groups.remove(group);
+    host.backlog.close(group);
     retired.put(group, remains);
     var tombstone = new Change.Put(Keys.head(group), Checksummed.seal(remains));
     host.disk.syncLog(List.of(Keys.deleteGroup(group), tombstone), () -> {});
@@ -243,6 +244,7 @@ public final class Replicas implements Logs {
 
   private void tick() {
     host.tick();
+    host.backlog.setProposed(groups.values().stream().mapToLong(LogHandle::backlogBytes).sum());
     forEachRunning(Replica::tick);
   }
 

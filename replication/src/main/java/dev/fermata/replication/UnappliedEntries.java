@@ -47,10 +47,12 @@ final class UnappliedEntries {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final NavigableMap<Long, Diffs.Unpacked> diffsByFrom;
   private int unpacking;
+  private long unpackingBytes;
   private long bytes;
   private long waitingSince;
   private long overdueIndex;
   private boolean betweenSlices;
+  private boolean savesEachBatch;
   private boolean ofAnotherLineage;
 
   /** {@code resume} must call {@link #work} again, unless the replica has stopped. */
@@ -85,6 +87,15 @@ final class UnappliedEntries {
     return bytes;
   }
 
+  /** The heap of its entries and its diffs. */
+  long heapBytes() {
+    long sum = bytes + unpackingBytes;
+    if (!diffsByFrom.isEmpty()) {
+      sum += diffsByFrom.values().stream().mapToLong(Diffs.Unpacked::heapBytes).sum();
+    }
+    return sum;
+  }
+
   /** Whether the last diff was of no use, since an upgrade left its leader another state. */
   boolean isOfAnotherLineage() {
     return ofAnotherLineage;
@@ -115,12 +126,16 @@ final class UnappliedEntries {
   void onDiff(ByteString sealed) {
     if (applier.savesAlike && unpacking < MAX_DIFFS) {
       unpacking++;
-      host.loop.offload(() -> Diffs.unpack(sealed, applier.store::diskKeyOf), this::onUnpacked);
+      int size = sealed.size();
+      unpackingBytes += size;
+      host.loop.offload(
+          () -> Diffs.unpack(sealed, applier.store::diskKeyOf), diff -> onUnpacked(diff, size));
     }
   }
 
-  private void onUnpacked(Diffs.@Nullable Unpacked diff) {
+  private void onUnpacked(Diffs.@Nullable Unpacked diff, int size) {
     unpacking--;
+    unpackingBytes -= size;
     if (diff == null) {
       return;
     }
@@ -142,16 +157,20 @@ final class UnappliedEntries {
   /**
    * Takes the next step, if any is due. If {@code urgent}, applies entries without waiting for a
    * diff.
+   *
+   * @param mustShrink whether memory is short. It then waits for no diff that it cannot take now
+   * @param lacksRoomForWrites whether it must save after each batch of writes
    */
-  void work(boolean urgent) {
-    if (urgent) {
+  void work(boolean urgent, boolean mustShrink, boolean lacksRoomForWrites) {
+    if (urgent || (mustShrink && nextDiff() == null)) {
       diffsByFrom.clear();
     }
     if (entries.isEmpty() || applier.isTaking()) {
       return;
     }
-    while (bytes > MAX_BYTES) {
-      applier.apply(remove());
+    savesEachBatch = lacksRoomForWrites;
+    if (mustShrink || bytes > MAX_BYTES) {
+      overdueIndex = last();
     }
     if (host.now() - waitingSince > TIMEOUT_IN_SAVES * host.settings.saveMillis()) {
       waitingSince = host.now();
@@ -218,6 +237,10 @@ final class UnappliedEntries {
     long enough = bytes - host.settings.batchBytes() / SLICES_IN_A_BATCH;
     long endMicros = host.loop.micros() + RaftTimings.APPLY_SLICE_MICROS;
     while (applier.index() < index && bytes > enough) {
+      if (applier.mustSaveFirst(savesEachBatch)) {
+        saveToGoOn();
+        return;
+      }
       applier.apply(remove());
       if (host.loop.micros() > endMicros) {
         break;
@@ -226,6 +249,13 @@ final class UnappliedEntries {
     if (applier.index() < index) {
       betweenSlices = true;
       host.loop.after(0, this::nextSlice);
+    }
+  }
+
+  /** The end of this save, or of the one under way, resumes the work. */
+  void saveToGoOn() {
+    if (!applier.store.isSaving()) {
+      applier.save(log, null, resume);
     }
   }
 

@@ -75,6 +75,11 @@ public interface Log<C, R> {
    */
   long backlogBytes();
 
+  /** Whether this leader has more than a batch of those, while its lane's logs have no room. */
+  default boolean isShortOfMemory() {
+    return false;
+  }
+
   /**
    * The time since a running replica first got the last committed command, which is at most that
    * command's age. A state machine cannot measure this itself, since it may be given its commands

@@ -166,11 +166,12 @@ public final class Shard implements StateMachine<Command, Object> {
     space = new Space(source);
     space.tickets.table.ownOnly(owned::owns);
     home = new Home(source, owned::ownsStored);
-    home.limitCache(this::cacheBytes);
+    home.limitCache(() -> partOf(MemoryBudget.Use.CACHED_WORKFLOWS));
+    space.limitCaches(() -> partOf(MemoryBudget.Use.CACHED_TUPLES));
   }
 
-  /** This replica's even part of what the node may spend on cached workflows. */
-  private long cacheBytes() {
+  /** This replica's even part of what the node may spend on a cache. */
+  private long partOf(MemoryBudget.Use use) {
     if (countedIn != router.view()) {
       countedIn = router.view();
       var self = router.self().getNode();
@@ -179,7 +180,7 @@ public final class Shard implements StateMachine<Command, Object> {
               .filter(it -> it.getReplicasList().contains(self))
               .count();
     }
-    return scheduler.memory().share(MemoryBudget.Use.CACHED_WORKFLOWS) / Math.max(1, replicasHere);
+    return scheduler.memory().share(use) / Math.max(1, replicasHere);
   }
 
   @Override

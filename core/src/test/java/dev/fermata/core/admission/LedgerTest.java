@@ -16,11 +16,13 @@ class LedgerTest {
   private final MemoryBudget budget = new MemoryBudget(HEAP_BYTES);
 
   @Test
-  void aFifthOfTheHeapIsLeftOfWhichOpenCutsMayTakeAFifth() {
+  void aFifthOfTheHeapIsLeftOfWhichTheReplicasMayTakeFourFifths() {
     long cuts = budget.ceiling(Use.OPEN_CUTS);
-    assertThat(Stream.of(Use.values()).mapToLong(budget::ceiling).sum() - cuts)
+    long replicas = budget.ceiling(Use.LOG_BACKLOG) + budget.ceiling(Use.CACHED_TUPLES);
+    assertThat(Stream.of(Use.values()).mapToLong(budget::ceiling).sum() - cuts - replicas)
         .isLessThanOrEqualTo(HEAP_BYTES / 5 * 4);
     assertThat(cuts).isLessThanOrEqualTo(HEAP_BYTES / 5 / 5);
+    assertThat(replicas).isLessThanOrEqualTo(HEAP_BYTES / 5 / 5 * 3);
     assertThat(budget.share(Use.IDLE_RUNS)).isLessThanOrEqualTo(budget.ceiling(Use.ACTIVE_RUNS));
     assertThat(budget.share(Use.WAITING_STARTS)).isLessThan(budget.ceiling(Use.OPEN_REQUESTS));
   }

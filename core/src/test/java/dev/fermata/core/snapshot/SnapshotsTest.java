@@ -67,6 +67,23 @@ class SnapshotsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {20, 2_000})
+  void aLookUpGetsAnIndexOnlyIfItHasMuchToExamine(int keys) {
+    var one = new SpaceHarness(1, 1);
+    one.commitNow(
+        IntStream.range(0, keys)
+            .mapToObj(i -> Messages.delta("orders/b" + i, "{'n':1}", 1))
+            .toList());
+    var pattern = Messages.pattern("orders", "~{'n':2}");
+    var query = Query.newBuilder().setPattern(pattern).setEveryKey(true).build();
+
+    var _ = readAll(one, List.of(query), 1);
+    one.loop.runFor(1_000);
+
+    assertThat(one.hasSortedIndex(0, query)).isEqualTo(keys > Budgets.DEFAULT.sliceTuples());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 7, 50, 10_000})
   void shardsThatScanSideBySideGiveEachRowOnce(int limit) {
     var wide = new SpaceHarness(limit, 20, Messages.slicesOf(4));

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.fermata.core.admission.MemoryBudget;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.port.Timings;
@@ -41,6 +42,7 @@ import dev.fermata.node.transport.Directory;
 import dev.fermata.node.transport.Transport;
 import dev.fermata.node.warmup.JitWarmup;
 import dev.fermata.replication.Replicas;
+import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.host.TokenStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -223,7 +225,10 @@ final class Node {
         () -> {
           var network = transport.endpoint(index);
 
-          var logs = new Replicas(options.id, loop, storage.diskFor(loop));
+          long backlogBytes =
+              nodeState.memory().share(MemoryBudget.Use.LOG_BACKLOG) / threads.loops().size();
+          var settings = Settings.DEFAULT.withBacklogBytes(backlogBytes);
+          var logs = new Replicas(options.id, loop, storage.diskFor(loop), settings);
           logs.countWith(replicaMetrics);
           if (options.tokenStore != null) {
             var tokens =

@@ -26,6 +26,7 @@ public final class Host {
 
   public final LogWriter writer;
   public final CopyBudget copies;
+  public final Backlog backlog;
 
   private Logs.@Nullable Wire wire;
   private @Nullable TokenStore tokenStore;
@@ -44,6 +45,7 @@ public final class Host {
     this.settings = settings;
     this.format = format;
     this.writer = new LogWriter(loop, disk);
+    this.backlog = new Backlog(settings);
     this.copies = new CopyBudget(loop, settings.copyBytesPerSecond());
   }
 

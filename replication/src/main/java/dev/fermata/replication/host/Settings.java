@@ -17,6 +17,7 @@ import java.util.Set;
  *     long as it takes, so many short ones are better for the tail than a few long ones
  * @param flushMillis how often a busy group's state is made durable, which bounds a restart's
  *     replay
+ * @param backlogBytes the share of the heap that the loop has for its {@link Backlog}
  */
 public record Settings(
     int batchBytes,
@@ -26,16 +27,25 @@ public record Settings(
     long copyBytesPerSecond,
     long saveMillis,
     long flushMillis,
+    long backlogBytes,
     Set<Rule> rules) {
   public static final Settings DEFAULT =
       new Settings(
-          512 << 10, 1 << 20, 8 << 20, 120_000, 48 << 20, 250, 5000, EnumSet.allOf(Rule.class));
+          512 << 10,
+          1 << 20,
+          8 << 20,
+          120_000,
+          48 << 20,
+          250,
+          5000,
+          64 << 20,
+          EnumSet.allOf(Rule.class));
 
   /**
    * So small that trimming, catching up from disk and copies in many chunks happen all the time.
    */
   public static final Settings TINY =
-      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, EnumSet.allOf(Rule.class));
+      new Settings(256, 1024, 2048, 600, 64 << 10, 200, 700, 64 << 10, EnumSet.allOf(Rule.class));
 
   public Settings {
     rules = Collections.unmodifiableSet(EnumSet.copyOf(rules));
@@ -53,6 +63,20 @@ public record Settings(
         copyBytesPerSecond,
         saveMillis,
         flushMillis,
+        backlogBytes,
         remaining);
+  }
+
+  public Settings withBacklogBytes(long bytes) {
+    return new Settings(
+        batchBytes,
+        cachedLogBytes,
+        keptLogBytes,
+        absenceMillis,
+        copyBytesPerSecond,
+        saveMillis,
+        flushMillis,
+        bytes,
+        rules);
   }
 }

@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes a leader's save as a diff for its followers, and decodes it. Both run off the loop. */
 public final class Diffs {
+  /** About the heap of a change's objects, and of the prefix of its key. */
+  private static final int CHANGE_BYTES = 128;
+
   /** A decoded diff, as changes to a follower's disk. */
-  public record Unpacked(long lineage, long from, long to, int toTerm, List<Change> changes) {}
+  public record Unpacked(
+      long lineage, long from, long to, int toTerm, List<Change> changes, long heapBytes) {}
 
   private Diffs() {}
 
@@ -70,6 +74,8 @@ public final class Diffs {
     for (ByteString key : diff.getDeletedList()) {
       changes.add(new Change.Delete(diskKeyOf.apply(key.toByteArray())));
     }
-    return new Unpacked(diff.getLineage(), diff.getFrom(), diff.getTo(), diff.getToTerm(), changes);
+    long heapBytes = sealed.size() + (long) CHANGE_BYTES * changes.size();
+    return new Unpacked(
+        diff.getLineage(), diff.getFrom(), diff.getTo(), diff.getToTerm(), changes, heapBytes);
   }
 }

@@ -47,6 +47,7 @@ public final class StateStore implements Store {
   private final Disk.Reader onDisk;
   private Overlay unsaved;
   private boolean saving;
+  private long savingBytes;
   private boolean closed;
   private boolean metDamage;
   private boolean lostWrites;
@@ -215,6 +216,11 @@ public final class StateStore implements Store {
     return unsaved.bytes();
   }
 
+  /** The heap of the writes that the disk does not have yet. */
+  public long heapBytes() {
+    return unsaved.bytes() + (saving ? savingBytes : 0);
+  }
+
   public boolean isSaving() {
     return saving;
   }
@@ -248,6 +254,7 @@ public final class StateStore implements Store {
     long from = savedIndex;
     boolean shared = saveListener != null && writes.bytes() <= MAX_DIFF_BYTES;
     unsaved = new Overlay(writes);
+    savingBytes = 2 * writes.bytes(); // They are copied into changes, and perhaps into a diff.
     saving = true;
     host.loop.offload(
         () ->
@@ -267,6 +274,7 @@ public final class StateStore implements Store {
   public void take(Diffs.Unpacked diff, Point applied, DurableLog log, Runnable saved) {
     unsaved = new Overlay(onDisk);
     saving = true;
+    savingBytes = diff.heapBytes();
     write(diff.changes(), applied, log, saved);
   }
 

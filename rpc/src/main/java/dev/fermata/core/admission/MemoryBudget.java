@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class MemoryBudget {
   /** The rest is for what does not grow with the load, and for garbage. */
-  public static final int MAX_PERCENT = 84;
+  public static final int MAX_PERCENT = 96;
 
   /** What memory is held for, with its share and its ceiling in percent of the heap. */
   public enum Use {
@@ -36,6 +36,12 @@ public final class MemoryBudget {
     WATCHES(4, 4),
     /** The workflows that the replicas of homes have cached. */
     CACHED_WORKFLOWS(3, 3),
+
+    /** The channels, indexes and recent changes that the replicas of spaces have cached. */
+    CACHED_TUPLES(6, 6),
+
+    /** What replicas hold on the way from a proposal to a saved state. */
+    LOG_BACKLOG(3, 6),
     /** Open attempts to commit. */
     ATTEMPTS(2, 4),
     /** The holds that shards' leaders have granted. */
@@ -49,7 +55,7 @@ public final class MemoryBudget {
     /** The entries of workflows that wait in the store for room. */
     DEFERRED_WORKFLOWS(3, 7),
 
-    /** The large requests of calls that are being sent. */
+    /** The calls that are being sent, and their requests. */
     REQUESTS_IN_FLIGHT(3, 6),
     /** Answers that services are sending, or that wait to go on. The rest are on disk. */
     ARRIVING_ANSWERS(1, 1),
@@ -84,6 +90,8 @@ public final class MemoryBudget {
     public boolean isDivided() {
       return switch (this) {
         case CACHED_WORKFLOWS,
+            CACHED_TUPLES,
+            LOG_BACKLOG,
             UNFINISHED_BODIES,
             UNFINISHED_BODIES_OF_STRANGERS,
             UNREAD_RESPONSES,

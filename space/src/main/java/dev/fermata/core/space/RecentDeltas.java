@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -179,6 +180,7 @@ public final class RecentDeltas {
   private final Store store;
   private final SequencedMap<Segment, Reread> reread = new LinkedHashMap<>();
   private int rereadBytes;
+  private LongSupplier share = () -> Long.MAX_VALUE;
   private final Deque<Segment> segments = new ArrayDeque<>();
 
   /**
@@ -214,6 +216,10 @@ public final class RecentDeltas {
       segment.getCommitsList().forEach(this::append);
       openTime = segment.getTime();
     }
+  }
+
+  void limitCache(LongSupplier maxBytes) {
+    share = maxBytes;
   }
 
   /** Adds the deltas of a commit, or of one slice of a large commit. */
@@ -465,7 +471,7 @@ public final class RecentDeltas {
     var index = new SegmentIndex(Stored.parse(DeltaSegment.parser(), record).getCommitsList());
     reread.put(segment, new Reread(index, record.length));
     rereadBytes += record.length;
-    while (rereadBytes > MAX_REREAD_BYTES) {
+    while (reread.size() > 1 && rereadBytes > Math.min(MAX_REREAD_BYTES, share.getAsLong())) {
       forget(reread.firstEntry().getKey());
     }
     if (segment.hashes == null) {

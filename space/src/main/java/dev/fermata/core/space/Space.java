@@ -17,6 +17,7 @@ import dev.fermata.core.space.channel.TicketTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,12 @@ public final class Space {
             channel -> observer.ticketEnded(channel));
     this.recent = new RecentDeltas(store);
     this.settled = new SettledSet(store);
+  }
+
+  /** Keeps its caches within about this many bytes together. */
+  public void limitCaches(LongSupplier maxBytes) {
+    channels.limitCache(() -> maxBytes.getAsLong() / 3 * 2);
+    recent.limitCache(() -> maxBytes.getAsLong() / 4);
   }
 
   /**

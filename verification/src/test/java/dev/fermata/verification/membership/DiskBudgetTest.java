@@ -37,6 +37,7 @@ class DiskBudgetTest {
             usual.copyBytesPerSecond(),
             usual.saveMillis(),
             usual.flushMillis(),
+            usual.backlogBytes(),
             usual.rules());
     List.of("n1", "n2", "n3").forEach(fleet::add);
     Region.valueOf(fleet.found("n1", SHARDS, 3));

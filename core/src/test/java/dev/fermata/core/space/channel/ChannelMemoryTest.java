@@ -9,12 +9,14 @@ import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.StoredChannel;
 import dev.fermata.core.space.leader.CountingStore;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Patterns;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,35 @@ class ChannelMemoryTest {
       channels.change(ORDERS, tuple(n), -1, Position.getDefaultInstance());
     }
     assertThat(entriesOf(Tables.INDEXES)).isEmpty();
+  }
+
+  @Test
+  void theIndexesAcrossKeysAreLoadedOnDemandAndLeaveTheirCache() {
+    var queries = new ArrayList<Query>();
+    for (int name = 0; name < 50; name++) {
+      var pattern = where(Limits.channel("orders" + name, "k"), "a", 1).toBuilder();
+      pattern.getConditionsBuilder(0).addAllPath(Collections.nCopies(5_000, "a"));
+      queries.add(Query.newBuilder().setPattern(pattern).setEveryKey(true).build());
+      channels.extend(SortedTuples.stepFor(queries.getLast()));
+    }
+    channels = new Channels(store, Channels.USUAL_CAPACITY);
+
+    for (int round = 0; round < 2; round++) {
+      for (var query : queries) {
+        long before = store.work();
+        assertThat(channels.sorted.canList(query)).isTrue();
+        assertThat(channels.sorted.canList(query)).isTrue();
+        assertThat(store.work() - before).isOne();
+      }
+    }
+  }
+
+  @Test
+  void theCacheKeepsWithinItsPartOfTheNodesShare() {
+    channels.limitCache(() -> 1);
+    fill(ORDERS);
+    fill(Limits.channel("orders", "other"));
+    assertThat(entriesOf(Tables.CHANNELS)).hasSize(1);
   }
 
   /** A changed channel reaches the store before a save only if it has left the cache. */

@@ -24,6 +24,7 @@ import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Prepare;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
@@ -179,6 +180,10 @@ public final class SpaceHarness {
   public boolean isIndexed(Pattern pattern) {
     return space(router.shardOf(pattern.getChannel().getKey())).channels.lackingIndex(pattern, true)
         == null;
+  }
+
+  public boolean hasSortedIndex(int shard, Query query) {
+    return space(shard).channels.sorted.canList(query);
   }
 
   public CountingStore store(int shard) {

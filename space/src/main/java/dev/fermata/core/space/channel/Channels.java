@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,8 @@ public final class Channels {
 
   public final SortedTuples sorted;
   private final Store store;
-  private final int capacity;
+  private final int maxCapacity;
+  private LongSupplier share = () -> Long.MAX_VALUE;
   private final LinkedHashMap<ChannelId, Channel> cached = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Channel> changed = new LinkedHashSet<>();
   private @Nullable Channel lastUsed;
@@ -73,11 +75,20 @@ public final class Channels {
   /** Caches {@code capacity} bytes of channels, besides the one in use. */
   public Channels(Store store, int capacity) {
     this.store = store;
-    this.capacity = capacity;
+    this.maxCapacity = capacity;
     var record = store.get(Tables.LAST_AGE.bytes());
     this.lastAge = record == null ? 0 : ByteBuffer.wrap(record).getLong();
     this.savedAge = lastAge;
     this.sorted = new SortedTuples(store, this);
+  }
+
+  /** Keeps the cache within this many bytes too. */
+  public void limitCache(LongSupplier maxBytes) {
+    share = maxBytes;
+  }
+
+  long capacity() {
+    return Math.min(maxCapacity, share.getAsLong());
   }
 
   /** The number of copies of all the channel's tuples. */
@@ -330,7 +341,7 @@ public final class Channels {
         weigh(lastUsed);
       }
       lastUsed = channel;
-      while (cached.size() > 1 && heapBytes - channel.heapBytes > capacity) {
+      while (cached.size() > 1 && heapBytes - channel.heapBytes > capacity()) {
         evict(cached.pollFirstEntry().getValue());
       }
     }

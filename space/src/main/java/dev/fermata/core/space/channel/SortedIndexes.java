@@ -30,6 +30,9 @@ final class SortedIndexes {
   /** About the heap that an index takes, without its record. */
   private static final int OBJECTS_BYTES = 512;
 
+  /** A short part of a path takes 3 bytes in a record, and about 50 as a string. */
+  private static final int PARSED_SIZE_FACTOR = 16;
+
   /** The tuples to index, by key and name. The visitor returns whether to continue. */
   interface Source {
     void visit(RowId from, BiPredicate<RowId, StoredTuple> visitor);
@@ -81,7 +84,10 @@ final class SortedIndexes {
   long heapBytes() {
     long bytes = 0;
     for (var place : places) {
-      bytes += OBJECTS_BYTES + 4L * place.index.fields.getSerializedSize();
+      long fields = place.index.fields.getSerializedSize();
+      fields += place.former == null ? 0 : place.former.fields.getSerializedSize();
+      bytes += OBJECTS_BYTES + PARSED_SIZE_FACTOR * fields;
+      bytes += place.next == null ? 0 : place.next.key().size();
     }
     return bytes;
   }

@@ -18,9 +18,11 @@ import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.TupleName;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class SortedTuples {
   public static final int PLACES = SortedIndexes.PLACES;
 
-  /** The indexes across keys stay in memory, so only this many names get any. */
+  /** The names with indexes across keys stay in memory, so only this many get any. */
   private static final int MAX_NAMES = 1_024;
 
+  private static final int CACHES_IN_THAT_OF_CHANNELS = 8;
   private static final int KEYS_AT_ONCE = 16;
   private static final int MAX_BATCH = 1_024;
   private static final int BATCH_BYTES = 256 << 10;
@@ -50,7 +53,10 @@ public final class SortedTuples {
 
   private final Store store;
   private final Channels channels;
-  private final Map<String, SortedIndexes> acrossKeys = new HashMap<>();
+  private final Set<String> indexedNames = new HashSet<>();
+
+  /** The indexes of the names that were used last. Their records are always up to date. */
+  private final SequencedMap<String, SortedIndexes> cached = new LinkedHashMap<>(16, 0.75f, true);
 
   SortedTuples(Store store, Channels channels) {
     this.store = store;
@@ -58,12 +64,7 @@ public final class SortedTuples {
     store.scan(
         Tables.NAMES_WITH_INDEXES.bytes(),
         Tables.NAMES_WITH_INDEXES.end(),
-        (key, record) -> {
-          var name = Tables.NAMES_WITH_INDEXES.partsAfter(key).text();
-          var indexes = Stored.parse(StoredSortedIndexes.parser(), record).getIndexesList();
-          acrossKeys.put(name, open(name, indexes));
-          return true;
-        });
+        (key, _) -> indexedNames.add(Tables.NAMES_WITH_INDEXES.partsAfter(key).text()));
   }
 
   /** The step that builds this query's index, in a free place. */
@@ -127,7 +128,7 @@ public final class SortedTuples {
   public boolean lacks(ExtendIndex step) {
     var indexes = indexesOf(step.getChannel(), step.getSorted().getEveryKey());
     return indexes == null
-        ? step.getSorted().getEveryKey() && acrossKeys.size() < MAX_NAMES
+        ? step.getSorted().getEveryKey() && indexedNames.size() < MAX_NAMES
         : indexes.lacks(step.getSorted());
   }
 
@@ -136,15 +137,16 @@ public final class SortedTuples {
       return;
     }
     var name = step.getChannel().getName();
-    var indexes = acrossKeys.computeIfAbsent(name, _ -> open(name, List.of()));
+    var indexes = indexedNames.add(name) ? open(name, List.of()) : requireNonNull(acrossKeys(name));
     indexes.extend(step.getSorted(), (from, visitor) -> visitEveryKey(name, from, visitor), slice);
     var record = StoredSortedIndexes.newBuilder().addAllIndexes(indexes.records()).build();
     store.put(Tables.NAMES_WITH_INDEXES.and(name).bytes(), record.toByteArray());
+    cache(name, indexes);
   }
 
   /** Must follow whatever gives a tuple its first copy, or takes its last. */
   void changed(ChannelId channel, ByteString tuple, boolean hasCopies) {
-    var indexes = acrossKeys.isEmpty() ? null : acrossKeys.get(channel.getName());
+    var indexes = acrossKeys(channel.getName());
     if (indexes != null) {
       var row = new RowId(channel.getKeyBytes(), TupleName.ofTuple(tuple));
       if (hasCopies) {
@@ -208,9 +210,30 @@ public final class SortedTuples {
 
   private @Nullable SortedIndexes indexesOf(ChannelId channel, boolean everyKey) {
     if (everyKey) {
-      return acrossKeys.get(channel.getName());
+      return acrossKeys(channel.getName());
     }
     return channels.contentsOf(channel) instanceof IndexedContents many ? many.sorted : null;
+  }
+
+  private @Nullable SortedIndexes acrossKeys(String name) {
+    if (indexedNames.isEmpty() || !indexedNames.contains(name)) {
+      return null;
+    }
+    var indexes = cached.get(name);
+    if (indexes == null) {
+      var record = requireNonNull(store.get(Tables.NAMES_WITH_INDEXES.and(name).bytes()));
+      indexes = open(name, Stored.parse(StoredSortedIndexes.parser(), record).getIndexesList());
+      cache(name, indexes);
+    }
+    return indexes;
+  }
+
+  private void cache(String name, SortedIndexes indexes) {
+    cached.put(name, indexes);
+    long bytes = cached.values().stream().mapToLong(SortedIndexes::heapBytes).sum();
+    while (cached.size() > 1 && bytes > channels.capacity() / CACHES_IN_THAT_OF_CHANNELS) {
+      bytes -= cached.pollFirstEntry().getValue().heapBytes();
+    }
   }
 
   private SortedIndexes open(String name, List<StoredSortedIndex> records) {

@@ -185,7 +185,9 @@ final class PageBuilder {
 
   /** Adds rows key by key. Returns whether it got past the last stored tuple. */
   private boolean fillFromEveryKey(Slice slice) {
-    int most = Math.clamp(read.getLimit() + 2L, 1, budgets.sliceTuples());
+    // A look-up that ends early gets an index, so only a whole slice may end it.
+    long wanted = Indexer.isLookUp(read) ? Long.MAX_VALUE : read.getLimit() + 2L;
+    int most = Math.clamp(wanted, 1, budgets.sliceTuples());
     var name = query.getPattern().getChannel().getName();
     var next = from.key().toStringUtf8();
     // One key may use up the slice, so keys are listed in batches that double.
