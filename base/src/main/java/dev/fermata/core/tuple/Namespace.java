@@ -24,6 +24,9 @@ public final class Namespace {
   /** Holds the cluster's own tuples about all namespaces. No user can name it. */
   public static final Namespace INTERNAL = new Namespace(OPEN + "_internal" + CLOSE);
 
+  /** Stands for all that a request may claim and the cluster does not know. It holds nothing. */
+  public static final Namespace UNKNOWN = new Namespace(OPEN + "_unknown" + CLOSE);
+
   private static final String DEFAULT_NAME = "default";
   private static final Pattern NAME =
       Pattern.compile("[a-z0-9][a-z0-9_-]{0," + (MAX_NAME_CHARS - 1) + "}");

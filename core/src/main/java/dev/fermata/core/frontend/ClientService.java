@@ -38,6 +38,7 @@ import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.view.DeployedPrograms;
 import dev.fermata.core.view.GrantGate;
+import dev.fermata.core.view.KnownNamespaces;
 import dev.fermata.core.view.ViewRefresher;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.binding.Encoder;
@@ -62,6 +63,7 @@ public final class ClientService {
   private final LaneScheduler scheduler;
   private final Party party;
   final Door door;
+  private final KnownNamespaces namespaces;
   private final StartGroups groups;
   final ProgramLoader programLoader;
   final Supervisor supervisor;
@@ -89,6 +91,7 @@ public final class ClientService {
     this.scheduler = scheduler;
     this.party = party;
     this.door = new Door(loop, scheduler);
+    this.namespaces = new KnownNamespaces(router);
     this.groups = new StartGroups(loop);
     this.programLoader = programLoader;
     this.supervisor = supervisor;
@@ -303,7 +306,7 @@ public final class ClientService {
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */
   boolean holdAsAnswer(ClientRequest<?> request, String id, int bytes) {
-    var way = door.to(Namespace.of(id), router.homeOf(id));
+    var way = door.to(namespaces.of(id), router.homeOf(id));
     if (way.hasBytesFor(Priority.ANSWER)) {
       request.hold(way, Priority.ANSWER, bytes);
       return true;

@@ -9,11 +9,13 @@ import dev.fermata.core.admission.Permit;
 import dev.fermata.core.admission.Priority;
 import dev.fermata.core.admission.Tenant;
 import dev.fermata.core.home.leader.HomeLeader;
+import dev.fermata.core.home.leader.SortedLists;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.CallPoll;
 import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.InspectRequest;
 import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
@@ -21,6 +23,7 @@ import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Namespace;
+import dev.fermata.core.view.KnownNamespaces;
 import java.util.function.Consumer;
 
 /**
@@ -40,12 +43,19 @@ final class ShardAdmission implements Server {
           .build();
 
   private final LaneScheduler scheduler;
+  private final KnownNamespaces namespaces;
   private final Log<?, ?> log;
   private final HomeLeader homeLeader;
   private final Server leader;
   private boolean closed;
 
-  ShardAdmission(LaneScheduler scheduler, Log<?, ?> log, HomeLeader homeLeader, Server leader) {
+  ShardAdmission(
+      LaneScheduler scheduler,
+      KnownNamespaces namespaces,
+      Log<?, ?> log,
+      HomeLeader homeLeader,
+      Server leader) {
+    this.namespaces = namespaces;
     this.scheduler = scheduler;
     this.log = log;
     this.homeLeader = homeLeader;
@@ -57,7 +67,8 @@ final class ShardAdmission implements Server {
     switch (request.getKindCase()) {
       case HOME -> serve(request.getHome(), request, reply);
       case SPACE -> serve(request.getSpace(), request, marking(request.getSpace(), reply));
-      case INSPECT -> queue(Priority.SCAN, Flows.NONE, request, reply);
+      case INSPECT ->
+          queue(tenantOf(request.getInspect()), Priority.SCAN, Flows.NONE, request, reply);
       default -> leader.serve(request, reply);
     }
   }
@@ -72,10 +83,11 @@ final class ShardAdmission implements Server {
       case INPUT, SEND -> {
         int flow = homeLeader.flowOf(home);
         var id = home.hasSend() ? home.getSend().getWorkflow() : home.getInput().getWorkflow();
+        var namespace = namespaces.of(id);
         var tenant =
             homeLeader.isSleeper(id)
-                ? scheduler.sleepers(Namespace.of(id))
-                : scheduler.tenant(Namespace.of(id), Party.CLIENTS);
+                ? scheduler.sleepers(namespace)
+                : scheduler.tenant(namespace, Party.CLIENTS);
         queueRefusable(tenant, Priority.ANSWER, flow, request, reply);
       }
       case POLL -> queuePoll(home.getPoll(), request, reply);
@@ -165,6 +177,13 @@ final class ShardAdmission implements Server {
     };
   }
 
+  /** Gathering a list may take seconds, so it uses the share of whoever asks for it. */
+  private Tenant tenantOf(InspectRequest inspect) {
+    return SortedLists.isCounted(inspect.getBrowse())
+        ? scheduler.tenant(SortedLists.namespaceOf(inspect.getBrowse()), Party.CLIENTS)
+        : scheduler.common();
+  }
+
   private Tenant tenantOf(Start start) {
     var namespace = Namespace.of(start.getWorkflow());
     return start.getProgram().isEmpty()
@@ -243,7 +262,7 @@ final class ShardAdmission implements Server {
     long maxBytes = priority == Priority.START ? MAX_BACKLOG_BYTES : 8 * MAX_BACKLOG_BYTES;
     if (closed) {
       permit.release();
-    } else if (refusable && log.backlogBytes() > maxBytes) {
+    } else if (refusable && (log.backlogBytes() > maxBytes || log.isShortOfMemory())) {
       scheduler.countRefusal(priority, Cause.LOG_FULL);
       permit.releasing(reply).accept(OVERLOADED);
     } else if (refusable && priority == Priority.START) {

@@ -20,6 +20,7 @@ import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceCommand;
 import dev.fermata.core.service.DeedRules;
 import dev.fermata.core.space.leader.SpaceLeader;
+import dev.fermata.core.view.KnownNamespaces;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,9 @@ final class ShardLeader implements Server {
     cleaner = new SplitCleaner(shard, term);
     strayTickets = new StrayTickets(shard);
     idExpiry = new IdExpiry(shard, term);
-    admission = new ShardAdmission(shard.scheduler, shard.log, home, this::dispatch);
+    admission =
+        new ShardAdmission(
+            shard.scheduler, new KnownNamespaces(shard.router), shard.log, home, this::dispatch);
     gate = new WriteGate(shard, term, admission);
     front = new ReleaseFilter(shard.router, home.guarding(gate));
     ticker = shard.loop.every(ShardTimings.TICK_MILLIS, this::tick);

@@ -4,6 +4,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.AdmissionTimings;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,6 +72,11 @@ public final class Door {
 
     private Way() {}
 
+    private boolean isIdle() {
+      return Arrays.stream(openBytes).allMatch(bytes -> bytes == 0)
+          && turns.stream().allMatch(it -> it.inFlight == 0 && it.waiting.isEmpty());
+    }
+
     /** A window is kept for good, so the caller must bound the number of types. */
     public Window of(String type) {
       var window = byType.get(type);
@@ -123,12 +129,12 @@ public final class Door {
     private int earlyRefusals;
     private long floodedUntil = Long.MIN_VALUE;
     private boolean lettingIn;
+    private boolean isListed;
 
     private Window(Way way, @Nullable Window usual) {
       this.way = way;
       this.usual = usual == null ? this : usual;
       way.turns.add(this);
-      windows.add(this);
     }
 
     /** Notes what the home's latest answer has said. */
@@ -169,6 +175,10 @@ public final class Door {
       if (!isFull()) {
         visitor.letIn();
         return;
+      }
+      if (!isListed) {
+        isListed = true;
+        windows.add(this);
       }
       waiting.add(new WaitingStarts.Start(flow, visitor, bytes, loop.millis()));
       memory.add(bytes);
@@ -297,10 +307,12 @@ public final class Door {
   private final MemoryBudget.Account memory;
   private final int firstWidth;
 
+  /** Those at which starts wait, or have waited since the last sweep. */
   private final List<Window> windows = new ArrayList<>();
 
   /** By namespace and the number of the shard. */
-  private final Map<Namespace, List<Way>> ways = new HashMap<>();
+  private final ByNamespace<List<Way>> ways =
+      new ByNamespace<>(ArrayList::new, own -> own.stream().allMatch(Way::isIdle));
 
   private int waitingStarts;
 
@@ -323,7 +335,7 @@ public final class Door {
   }
 
   public Way to(Namespace namespace, int home) {
-    var own = ways.computeIfAbsent(namespace, _ -> new ArrayList<>());
+    var own = ways.get(namespace);
     while (own.size() <= home) {
       own.add(new Way());
     }
@@ -361,6 +373,8 @@ public final class Door {
         }
       }
     }
+    windows.forEach(it -> it.isListed = !it.waiting.isEmpty());
+    windows.removeIf(it -> !it.isListed);
     timerIsSet = false;
     expireSoon();
   }

@@ -9,9 +9,7 @@ import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -63,7 +61,7 @@ public final class LaneScheduler {
   final ConcurrencyLimit limit;
   private final Refusals refusals;
   final Shares shares;
-  private final Map<Namespace, Team> teams = new HashMap<>();
+  private final ByNamespace<Team> teams = new ByNamespace<>(() -> new Team(this), Team::isIdle);
 
   /** The one that has used the lane last. */
   private Team latest;
@@ -172,12 +170,7 @@ public final class LaneScheduler {
   }
 
   private Team team(Namespace namespace) {
-    var team = teams.get(namespace);
-    if (team == null) {
-      team = new Team(this);
-      teams.put(namespace, team);
-    }
-    return team;
+    return teams.get(namespace);
   }
 
   /** Queues work that is never refused. Whoever submits it must bound how much there is. */

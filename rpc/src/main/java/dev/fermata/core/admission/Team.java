@@ -19,6 +19,15 @@ final class Team {
     this.sleepers = new Tenant(lane, share, this);
   }
 
+  /** Whether it has no work, and owes no time. */
+  boolean isIdle() {
+    return clients.isIdle()
+        && children.isIdle()
+        && triggers.isIdle()
+        && sleepers.isIdle()
+        && !share.isResting();
+  }
+
   /** Whether the work of its sleepers comes faster than the lane gets through it. */
   boolean isCrowded() {
     return sleepers.hasAcceptedWorkFromBefore(lane.loop.millis() - lane.timings.answerQueueMillis);

@@ -149,6 +149,10 @@ public final class Tenant {
     }
   }
 
+  boolean isIdle() {
+    return waitingTasks == 0 && tasksInProgress == 0;
+  }
+
   FairQueue queue(Priority priority) {
     return queues.get(priority.ordinal());
   }

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Page;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Browse;
+import dev.fermata.core.schema.Browsed;
+import dev.fermata.core.schema.InspectRequest;
+import dev.fermata.core.schema.Request;
+import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.workflow.Program;
@@ -50,6 +55,30 @@ class SortedInboxTest {
     assertThat(cluster.reads - before).isLessThan(100);
     assertThat(page.count()).hasValue(1_201);
     assertThat(page.workflows()).map(SortedInboxTest::dueOf).startsWith(10, 11, 12, 12, 13);
+  }
+
+  @Test
+  void oneNamespacesListsTakeNoPlaceFromAnothers() {
+    for (int i = 0; i < 2_500; i++) {
+      open(List.of(new Cases.Stop("dana", i)), 600);
+    }
+    cluster.pass(ofSeconds(30));
+    for (int since = 1; since <= 17; since++) {
+      var browse = Browse.newBuilder().setCounted(true).setLimit(1).setSinceWallMillis(since);
+      assertThat(firstSliceOf(browse).getGathering()).isTrue();
+    }
+
+    var other = Browse.newBuilder().setCounted(true).setLimit(1).setNamespace("other");
+    assertThat(firstSliceOf(other).hasCount()).isTrue();
+  }
+
+  private Browsed firstSliceOf(Browse.Builder browse) {
+    var request = Request.newBuilder().setInspect(InspectRequest.newBuilder().setBrowse(browse));
+    Response response =
+        cluster.scheduler.await(
+            1_000,
+            then -> cluster.lane().router().ask(Groups.ofShard(0), request.build(), 0, then));
+    return response.getInspect().getBrowsed();
   }
 
   /** Cases move on, end and are purged every minute, and are compared well before the next. */

@@ -9,7 +9,6 @@ import dev.fermata.core.schema.Party;
 import dev.fermata.core.schema.Tenancy;
 import dev.fermata.core.schema.Wake;
 import dev.fermata.core.tuple.Namespace;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,23 +58,16 @@ final class ActiveRuns {
   private record Place(Waiting workflow, Runnable leave, Runnable withdraw) {}
 
   /** Open while there is room for one more run of a namespace. */
-  private final class Room implements Gate {
-    private final Namespace namespace;
-
-    Room(Namespace namespace) {
-      this.namespace = namespace;
-    }
-
+  private record Room(ActiveRuns runs, Namespace namespace) implements Gate {
     @Override
     public boolean isOpen() {
-      return hasRoom(namespace);
+      return runs.hasRoom(namespace);
     }
 
     @Override
     public void passed() {}
   }
 
-  private final Map<Namespace, Room> rooms = new HashMap<>();
   private final MemoryBudget.Account memory;
 
   /** What each run is charged, oldest first. */
@@ -219,7 +211,7 @@ final class ActiveRuns {
   }
 
   private Room roomOf(Namespace namespace) {
-    return rooms.computeIfAbsent(namespace, Room::new);
+    return new Room(this, namespace);
   }
 
   private boolean hasRoom(Namespace namespace) {

@@ -10,6 +10,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.schema.Browse;
 import dev.fermata.core.schema.Browsed;
 import dev.fermata.core.schema.Label;
+import dev.fermata.core.tuple.Namespace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,8 @@ public final class SortedLists implements LeaderTask {
   /** What the lists without a label are filed under. No label has an empty name. */
   private static final String NO_LABEL = "";
 
+  private record Filing(Namespace namespace, String label) {}
+
   private final WorkflowTable workflows;
   private final Loop loop;
   private final MemoryBudget.Account memory;
@@ -43,8 +46,8 @@ public final class SortedLists implements LeaderTask {
   /** The one that was used longest ago comes first. */
   private final SequencedMap<Browse, SortedList> lists = new LinkedHashMap<>();
 
-  /** Each list is filed under its first label, in the same order. */
-  private final Map<String, List<SortedList>> byLabel = new HashMap<>();
+  /** Each list is filed under its namespace and its first label, in the same order. */
+  private final Map<Filing, List<SortedList>> byLabel = new HashMap<>();
 
   SortedLists(WorkflowTable workflows, Loop loop, MemoryBudget budget) {
     this.workflows = workflows;
@@ -80,13 +83,16 @@ public final class SortedLists implements LeaderTask {
    * could drop each other for ever.
    */
   private boolean makeRoomFor(Browse browse) {
-    var rivals = byLabel.getOrDefault(firstLabelOf(browse), List.of());
+    var rivals = byLabel.getOrDefault(filingOf(browse), List.of());
     if (rivals.size() >= MAX_FOR_A_LABEL && !dropOneOf(rivals)) {
       return false;
     }
     while (memory.isHalfSpent() && !lists.isEmpty()) {
       if (!dropOneOf(lists.values())) {
-        return false;
+        // Other namespaces' lists must not shut this one out, so it may have one beyond that half.
+        var own = namespaceOf(browse);
+        return !memory.isSpent()
+            && lists.keySet().stream().noneMatch(it -> namespaceOf(it).equals(own));
       }
     }
     return true;
@@ -109,7 +115,7 @@ public final class SortedLists implements LeaderTask {
   private void keep(SortedList list) {
     list.usedAtMillis = loop.millis();
     lists.put(list.browse, list);
-    byLabel.computeIfAbsent(firstLabelOf(list.browse), _ -> new ArrayList<>()).add(list);
+    byLabel.computeIfAbsent(filingOf(list.browse), _ -> new ArrayList<>()).add(list);
     memory.add(list.bytes());
     workflows.startIndex().observe(this::changed);
   }
@@ -117,8 +123,7 @@ public final class SortedLists implements LeaderTask {
   private SortedList forget(SortedList list) {
     lists.remove(list.browse);
     byLabel.computeIfPresent(
-        firstLabelOf(list.browse),
-        (_, filed) -> filed.remove(list) && filed.isEmpty() ? null : filed);
+        filingOf(list.browse), (_, filed) -> filed.remove(list) && filed.isEmpty() ? null : filed);
     memory.add(-list.bytes());
     if (lists.isEmpty()) {
       workflows.startIndex().observe(null);
@@ -135,7 +140,7 @@ public final class SortedLists implements LeaderTask {
   }
 
   private void update(String label, String id, @Nullable Entry now) {
-    for (var list : byLabel.getOrDefault(label, List.of())) {
+    for (var list : byLabel.getOrDefault(new Filing(Namespace.of(id), label), List.of())) {
       long before = list.bytes();
       list.set(id, now);
       memory.add(list.bytes() - before);
@@ -165,8 +170,13 @@ public final class SortedLists implements LeaderTask {
     memory.close();
   }
 
-  private static String firstLabelOf(Browse browse) {
-    return browse.getLabelsCount() == 0 ? NO_LABEL : textOf(browse.getLabels(0));
+  public static Namespace namespaceOf(Browse browse) {
+    return browse.hasNamespace() ? Namespace.named(browse.getNamespace()) : Namespace.DEFAULT;
+  }
+
+  private static Filing filingOf(Browse browse) {
+    var label = browse.getLabelsCount() == 0 ? NO_LABEL : textOf(browse.getLabels(0));
+    return new Filing(namespaceOf(browse), label);
   }
 
   private static String textOf(Label label) {

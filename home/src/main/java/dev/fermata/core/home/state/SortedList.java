@@ -32,7 +32,7 @@ public final class SortedList {
   private final ListFilter filter;
   private final NavigableMap<String, String> byPlace = new TreeMap<>(WorkflowListing.ID_ORDER);
   private final Map<String, String> places = new HashMap<>();
-  private long bytes = EMPTY_BYTES;
+  private long bytes;
 
   /** How far the stored list has been read, or null once all of it has. */
   private @Nullable String gatheredTo = "";
@@ -41,6 +41,7 @@ public final class SortedList {
     this.browse = browse;
     this.workflows = workflows;
     filter = new ListFilter(browse);
+    bytes = EMPTY_BYTES + 2L * browse.getSerializedSize();
   }
 
   public boolean isGathered() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.service.IdempotencyKeys;
+import dev.fermata.core.tuple.Namespace;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Optional;
@@ -24,7 +25,9 @@ public record ReplyToken(String workflow, ByteString call) {
       }
       var call = ByteString.copyFrom(bytes.substring(0, KEY_BYTES).toByteArray());
       var token = new ReplyToken(bytes.substring(KEY_BYTES).toStringUtf8(), call);
-      return Optional.of(token).filter(parsed -> parsed.text().equals(text));
+      return Optional.of(token)
+          .filter(it -> Namespace.of(it.workflow).name().length() <= Namespace.MAX_NAME_CHARS)
+          .filter(parsed -> parsed.text().equals(text));
     } catch (IllegalArgumentException notBase64) {
       return Optional.empty();
     }
