@@ -5,6 +5,7 @@ import dev.fermata.core.schema.HttpHeader;
 import dev.fermata.core.schema.HttpOptions;
 import dev.fermata.core.schema.Repeat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Sends programs' outside calls to services. */
@@ -23,6 +24,8 @@ public interface CallTransport {
    *     since another process may have taken the call over by then
    * @param once whether the call is lost if this request is, since it is never sent again
    * @param call its {@code Fermata-Call}; empty for a request that no workflow makes
+   * @param takenBack says whether nobody waits for it any longer. The transport then drops it, with
+   *     its connection or stream, and ends it as broken
    */
   record Post(
       String service,
@@ -37,7 +40,8 @@ public interface CallTransport {
       HttpOptions http,
       boolean perishable,
       boolean once,
-      String call) {
+      String call,
+      BooleanSupplier takenBack) {
 
     /** A request whose key also names its call. */
     public Post(
@@ -66,7 +70,8 @@ public interface CallTransport {
           http,
           perishable,
           once,
-          idempotencyKey);
+          idempotencyKey,
+          () -> false);
     }
 
     /** A request that waits for a connection until its timeout. */
@@ -134,7 +139,8 @@ public interface CallTransport {
           http,
           perishable,
           once,
-          call);
+          call,
+          takenBack);
     }
 
     public String method() {

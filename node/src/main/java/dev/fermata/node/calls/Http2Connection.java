@@ -204,7 +204,7 @@ final class Http2Connection extends ServiceConnection implements ClientSession.L
     session.sendOverdueSlivers();
     for (var stream : session.streams()) {
       if (stream instanceof Call call && call.pendingCall.expire(nowMillis)) {
-        silent |= call.answersBefore == answers;
+        silent |= call.answersBefore == answers && !call.pendingCall.isGivenUp();
         session.abandon(call);
         changed();
       }

@@ -220,12 +220,20 @@ final class PendingCall {
     return ++refusals < MAX_OFFERS;
   }
 
-  /** Fails the call if it has timed out. Returns whether the call is over. */
+  /**
+   * Fails the call if it has timed out, or has been taken back. Returns whether the call is over.
+   */
   boolean expire(long nowMillis) {
     if (nowMillis >= giveUpAtMillis) {
       finish(timedOut());
+    } else if (isGivenUp()) {
+      fail("its workflow no longer waits for it");
     }
     return over;
+  }
+
+  boolean isGivenUp() {
+    return post.takenBack().getAsBoolean();
   }
 
   private Broken timedOut() {

@@ -92,7 +92,7 @@ abstract sealed class ServiceConnection extends ChannelInboundHandlerAdapter
   /** Throws an {@link IllegalArgumentException}, and sends nothing, if it cannot be encoded. */
   abstract void send(PendingCall pendingCall);
 
-  /** Fails the calls that have timed out. */
+  /** Fails the calls that have timed out, or have been taken back. */
   abstract void expire(long nowMillis);
 
   abstract void hangUp();

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -173,7 +174,20 @@ class HttpCallTransportTest {
       for (var body : List.of(ByteString.EMPTY, BODY)) {
         var post =
             new Post(
-                "service", url(scheme), "echo", "w", "k", "t", "", body, 0, http, false, once, "c");
+                "service",
+                url(scheme),
+                "echo",
+                "w",
+                "k",
+                "t",
+                "",
+                body,
+                0,
+                http,
+                false,
+                once,
+                "c",
+                () -> false);
         var result = new CompletableFuture<Result>();
         loop.execute(() -> outside.send(post, result::complete));
         result.join();
@@ -184,6 +198,34 @@ class HttpCallTransportTest {
         .extracting(it -> it.getHeader("Idempotency-Key"))
         .containsExactly(null, "k", "k", "k");
     assertThat(seen).extracting(it -> it.getHeader("Fermata-Call")).containsOnly("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "h2c"})
+  void aRequestThatIsTakenBackEndsAndFreesItsConnection(String scheme) throws Exception {
+    var http = HttpOptions.getDefaultInstance();
+    BooleanSupplier hasArrived = () -> !seen.isEmpty();
+    var post =
+        new Post(
+            "service",
+            url(scheme),
+            "hang",
+            "w",
+            "k",
+            "t",
+            "",
+            BODY,
+            0,
+            http,
+            false,
+            false,
+            "c",
+            hasArrived);
+    var result = new CompletableFuture<Result>();
+    loop.execute(() -> outside.send(post, result::complete));
+
+    assertThat(result.get()).isEqualTo(new Broken("its workflow no longer waits for it"));
+    assertThat(hungUp.get()).isTrue();
   }
 
   @ParameterizedTest

@@ -418,10 +418,10 @@ class MemoryBudgetTest {
     serveArchive(1_000_000);
     start("w", "upload", filing("", BYTES));
     cluster.pass(Duration.ofSeconds(120));
-    cluster.failOver();
-    cluster.pass(Duration.ofSeconds(120));
 
     long before = cluster.readBytes;
+    cluster.failOver();
+    cluster.pass(Duration.ofSeconds(120));
     cluster.status("w");
     assertThat(cluster.readBytes - before).isBetween(1L, (long) BYTES);
   }

@@ -57,8 +57,14 @@ final class ServiceCalls {
   /** The same for a pulled service, whose offers wait for a broker's log entry too. */
   private static final int MAX_PULLED_OFFERS = 256;
 
-  /** Smaller requests are limited only by their number. */
+  /** Smaller requests are covered by {@link #CALL_BYTES}. */
   private static final int MIN_CHARGED_BYTES = 2 << 10;
+
+  /** About the heap that a call in flight takes at its sender, with its connection. */
+  private static final int CALL_BYTES = 3 << 10;
+
+  /** Calls are charged in lots of this many, so a service may always have fewer in flight. */
+  private static final int CALLS_IN_A_LOT = 64;
 
   /**
    * The sections that share, round-robin, the room left by held calls, so that no section's backlog
@@ -98,6 +104,7 @@ final class ServiceCalls {
   private final Map<ByteString, Integer> charged = new HashMap<>();
 
   final MemoryBudget.Account memory;
+  private long chargedLots;
 
   /** The next requests are expected to be as large. */
   int lastRequestBytes;
@@ -184,11 +191,28 @@ final class ServiceCalls {
 
   private long room() {
     long room = freePlaces();
+    chargeCalls();
     if (lastRequestBytes < MIN_CHARGED_BYTES) {
-      return charged.isEmpty() || memory.room() > 0 ? room : Math.min(room, 0);
+      boolean holdsLittle = charged.isEmpty() && chargedLots == 0;
+      return holdsLittle || memory.room() > 0 ? room : Math.min(room, 0);
     }
     long affordable = memory.room() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
     return Math.min(room, affordable - admitted - offers.size());
+  }
+
+  /** The calls that have spent the memory may be waiting for the locks that these free. */
+  private long roomForEndings() {
+    return charged.isEmpty() && lastRequestBytes < MIN_CHARGED_BYTES ? freePlaces() : room();
+  }
+
+  /** A pulled call has no sender among the nodes, and so takes no memory there. */
+  private void chargeCalls() {
+    long lots = (inFlight() + admitted + offers.size()) / CALLS_IN_A_LOT;
+    lots = lots == 0 || isPulled() ? 0 : lots;
+    if (lots != chargedLots) {
+      memory.add((lots - chargedLots) * CALLS_IN_A_LOT * CALL_BYTES);
+      chargedLots = lots;
+    }
   }
 
   void charge(ByteString call, int bytes) {
@@ -289,6 +313,7 @@ final class ServiceCalls {
 
   void tick() {
     held.tick(loop.millis());
+    chargeCalls();
     long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
     offers.values().removeIf(offer -> offer.madeAt <= lapsed);
     keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
@@ -519,7 +544,7 @@ final class ServiceCalls {
           case DETACHED_NEW, DETACHED_RETRY, DETACHED_REFUSED ->
               Math.min(roomBesideEndings(), detachedRoom());
           case ENDING_NEW, ENDING_RETRY, ENDING_REFUSED ->
-              Math.min(room(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
+              Math.min(roomForEndings(), detachedRoom() + MAX_DETACHED_IN_FLIGHT);
           case HELD, EARLY_RETRY, RETRY -> roomBesideEndings();
           case SENDING, DETACHED_SENDING, DETACHED_FAILED, VOTED, ACCEPTED -> 0;
         };

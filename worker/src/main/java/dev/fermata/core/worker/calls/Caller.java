@@ -69,12 +69,14 @@ public final class Caller {
    */
   private final class Group {
     final String workflow;
+    final OpenCalls.Watch watch;
     final long grantedAt = loop.millis();
     final List<Runnable> delayed = new ArrayList<>(0);
     Loop.@Nullable Timer timer;
     int unanswered;
 
-    Group(String workflow) {
+    Group(String workflow, long nonce) {
+      this.watch = openCalls.watch(workflow, nonce);
       this.workflow = workflow;
     }
 
@@ -135,6 +137,7 @@ public final class Caller {
   private final Loop loop;
   private final CallTransport callTransport;
   private final MemoryBudget.Account unlogged;
+  private final OpenCalls openCalls;
   private final OnceCalls onceCalls;
 
   /** The number of unanswered requests to homes and to the control group. */
@@ -156,7 +159,8 @@ public final class Caller {
     this.holder = router.overdueCalls().arrived().newHolder();
     this.loop = loop;
     this.callTransport = callTransport;
-    this.onceCalls = new OnceCalls(router, loop);
+    this.onceCalls = new OnceCalls(loop);
+    this.openCalls = new OpenCalls(router, loop);
   }
 
   /** Takes an append to its home, and sends the calls that the home gives to this process. */
@@ -171,7 +175,7 @@ public final class Caller {
         (response, stale) -> {
           // Send the calls even if their run has stopped, since nobody else will.
           var given = new HashSet<>(response.getAppended().getCallsList());
-          var group = new Group(append.getWorkflow());
+          var group = new Group(append.getWorkflow(), append.getNonce());
           var grants = new ArrayList<Grant>(given.size());
           for (var intent : append.getProgress().getIntentsList()) {
             if (given.remove(intent.getCall())) {
@@ -212,7 +216,8 @@ public final class Caller {
           for (var intent : sends.getIntentsList()) {
             boolean repeat = intent.getKind() != Intent.Kind.ONCE;
             // Each is a group of its own, since a call that has waited may be near its timeout.
-            grants.add(new Grant(new Group(workflow), sends.getTrace(), intent, nonce, repeat));
+            grants.add(
+                new Grant(new Group(workflow, nonce), sends.getTrace(), intent, nonce, repeat));
           }
           send(grants, response, stale);
         });
@@ -419,6 +424,11 @@ public final class Caller {
     var intent = grant.intent;
     var token = new ReplyToken(grant.group.workflow, IdempotencyKeys.subjectOf(intent));
     var call = intent.getCancelledCall().isEmpty() ? grant.name : token.callName();
+    var open = grant.group.watch.add(intent);
+    boolean once = intent.getKind() == Intent.Kind.ONCE;
+    if (once) {
+      onceCalls.add(open);
+    }
     var post =
         new CallTransport.Post(
             intent.getService(),
@@ -434,9 +444,16 @@ public final class Caller {
                 ? intent.getHttp()
                 : intent.getHttp().toBuilder().setUnblocks(true).build(),
             true,
-            intent.getKind() == Intent.Kind.ONCE,
-            call);
-    var then = reporting(grant);
+            once,
+            call,
+            open::isTakenBack);
+    var report = reporting(grant);
+    Consumer<CallTransport.Result> then =
+        result -> {
+          open.end();
+          onceCalls.remove(open);
+          report.accept(result);
+        };
     // A home with an older view may have granted a call that must wait for a claim.
     if ((stopping && post.once()) || baseUrl.equals(PulledServices.ADDRESS)) {
       then.accept(CallTransport.Broken.STALE);
@@ -452,13 +469,8 @@ public final class Caller {
   private Consumer<CallTransport.Result> reporting(Grant grant) {
     inFlight++;
     long beganAt = loop.millis();
-    Runnable ended =
-        grant.intent.getKind() == Intent.Kind.ONCE
-            ? onceCalls.add(grant.group.workflow, grant.intent, grant.nonce)
-            : () -> {};
     return result -> {
       inFlight--;
-      ended.run();
       var answer = answerOf(grant, result);
       if (CallTransport.Broken.SILENT.equals(result)) {
         var silence =
