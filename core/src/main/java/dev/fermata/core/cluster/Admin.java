@@ -443,6 +443,11 @@ public final class Admin {
     }
   }
 
+  /** Lists the reasons why this node should be restarted, if any. */
+  public List<String> whyNotLive() {
+    return jobs.nodeState.stuckLanes.find().stream().map("lane %d is stuck"::formatted).toList();
+  }
+
   /** Lists the reasons why this node is not ready. The list is empty if it is ready. */
   public void whyNotReady(Consumer<List<String>> then) {
     var reasons = new ArrayList<String>();

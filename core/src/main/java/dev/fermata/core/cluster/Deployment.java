@@ -101,11 +101,20 @@ final class Deployment {
   }
 
   /**
-   * Runs the linter. It comes after a view refresh, since it needs the services' current addresses.
+   * Runs the linter, off the lane. It comes after a view refresh, since it needs the services'
+   * current addresses.
    */
   private void lint(Program program) {
     var known = ownPart().getServicesMap().keySet();
-    var linter = new ProgramLinter(program, services.addresses().keySet(), known);
+    jobs.loop.offloadProgram(
+        () -> new ProgramLinter(program, services.addresses().keySet(), known),
+        linter -> onLinted(program, linter));
+  }
+
+  private void onLinted(Program program, ProgramLinter linter) {
+    if (job.hasEnded()) {
+      return;
+    }
     if (linter.errors().isEmpty()) {
       compare(program, linter);
     } else {

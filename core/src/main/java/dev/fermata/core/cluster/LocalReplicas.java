@@ -302,6 +302,7 @@ public final class LocalReplicas {
   }
 
   public void tick() {
+    nodeState.stuckLanes.tick(lane);
     images.tick();
     boolean stopping = nodeState.isStopping();
     if (nodeState.isWarming()) {

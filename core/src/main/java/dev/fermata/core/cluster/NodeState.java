@@ -78,6 +78,7 @@ public final class NodeState {
   private volatile boolean viewCurrent;
   private volatile boolean stopping;
   final DiskUse diskUse = new DiskUse();
+  final StuckLanes stuckLanes;
   private volatile Map<Integer, String> actingLeaders = Map.of();
   private volatile boolean warming;
   private volatile Survey survey = new Survey(false, 0, 0);
@@ -94,6 +95,7 @@ public final class NodeState {
       Settings settings, Timings timings, long start, NodeRecords records, Listener listener) {
     this.settings = settings;
     this.memory = new MemoryBudget(settings.budgets().heapBytes());
+    this.stuckLanes = new StuckLanes(settings.lanes().count());
     this.timings = timings;
     this.self = Owner.newBuilder().setNode(settings.self().getId()).setStart(start).build();
     this.records = records;

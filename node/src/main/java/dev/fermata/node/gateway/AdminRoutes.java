@@ -42,8 +42,7 @@ record AdminRoutes(
         new Route(CLUSTER, READ, GET, "/v1/cluster", this::cluster),
         new Route(CLUSTER, READ, GET, "/v1/activity", this::activity),
         new Route(NEUTRAL, READ, GET, "/v1/map", it -> it.answer(200, Documents.map(admin.map()))),
-        new Route(
-            NEUTRAL, ANYONE, GET, "/health/live", exchange -> exchange.answer(200, healthy())),
+        new Route(NEUTRAL, ANYONE, GET, "/health/live", this::live),
         new Route(NEUTRAL, ANYONE, GET, "/health/ready", this::ready),
         new Route(NEUTRAL, ANYONE, GET, "/health/settled", this::settled),
         new Route(CLUSTER, ADMIN, POST, "/v1/admin/founding", this::bootstrap),
@@ -89,6 +88,10 @@ record AdminRoutes(
     survey.accept(
         InspectRoutes.answering(
             inspectionExecutor, exchange, it -> Reports.activity(it, exchange.principal())));
+  }
+
+  private void live(Exchange exchange) {
+    answerProbe(exchange, "Not live: ", admin.whyNotLive());
   }
 
   private void ready(Exchange exchange) {

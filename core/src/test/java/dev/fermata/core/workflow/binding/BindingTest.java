@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BindingTest {
   record Scalars(
@@ -60,6 +61,20 @@ class BindingTest {
     assertThat(TypeCheck.problemReading(Everything.class)).isEmpty();
     assertThat(Json.canonical(json)).isEqualTo(json);
     assertThat(Decoder.INPUT.decode(json, Everything.class)).isEqualTo(value);
+  }
+
+  record Twins<A, B>(A first, B second) {}
+
+  record Doubling<T>(T value, Optional<Doubling<Twins<T, T>>> deeper) {}
+
+  record Endless(Doubling<String> tree) {}
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aTypeThatDoublesAtEachLevelIsRefused() {
+    var why = "at Endless, the types nest without end.";
+    assertThat(TypeCheck.problemReading(Endless.class)).hasValue(why);
+    assertThat(TypeCheck.problemWriting(Endless.class)).hasValue(why);
   }
 
   @Test

@@ -29,6 +29,15 @@ sealed interface JsonType
   /** For a value whose declared type is not known. */
   JsonType UNKNOWN = new Unsupported(Object.class);
 
+  /** Stands for a type that is made of more than {@link #MAX_PARTS} types. */
+  JsonType TOO_LARGE = new Unsupported(JsonType.class);
+
+  /**
+   * A generic record can double its arguments at each level. Types are hashed and compared part by
+   * part, so without this bound that could take for ever.
+   */
+  int MAX_PARTS = 1_000;
+
   /** A string: the constant's name. */
   record EnumOf(Class<?> type) implements JsonType {
     private static final ClassValue<Map<String, Object>> BY_NAME =
@@ -182,7 +191,8 @@ sealed interface JsonType
             of(
                 (Class<?>) generic.getRawType(),
                 own.map(each -> resolve(each, owner, arguments)).toList());
-        yield resolved instanceof Unsupported ? new Unsupported(type) : resolved;
+        boolean isOfThisType = resolved instanceof Unsupported && !resolved.equals(TOO_LARGE);
+        yield isOfThisType ? new Unsupported(type) : resolved;
       }
       case TypeVariable<?> variable when variable.getGenericDeclaration() == owner ->
           arguments.get(
@@ -196,6 +206,8 @@ sealed interface JsonType
     var scalar = Scalar.of(type);
     if (scalar != null) {
       return scalar;
+    } else if (partsOf(arguments) > MAX_PARTS) {
+      return TOO_LARGE;
     } else if (type.isRecord()) {
       return new RecordOf(type, arguments);
     } else if (type.isEnum()) {
@@ -214,5 +226,23 @@ sealed interface JsonType
       return new MapOf(arguments.getFirst(), arguments.getLast());
     }
     return new Unsupported(type);
+  }
+
+  private static int partsOf(List<JsonType> types) {
+    int parts = 0;
+    for (var type : types) {
+      parts +=
+          switch (type) {
+            case RecordOf(Class<?> _, var arguments) -> 1 + partsOf(arguments);
+            case SealedOf(Class<?> _, var arguments) -> 1 + partsOf(arguments);
+            case ListOf(var item) -> 1 + partsOf(List.of(item));
+            case SetOf(var item) -> 1 + partsOf(List.of(item));
+            case OptionalOf(var item) -> 1 + partsOf(List.of(item));
+            case MapOf(var key, var value) -> 1 + partsOf(List.of(key, value));
+            case Unsupported _ -> type.equals(TOO_LARGE) ? MAX_PARTS + 1 : 1;
+            case Scalar _, EnumOf _ -> 1;
+          };
+    }
+    return parts;
   }
 }

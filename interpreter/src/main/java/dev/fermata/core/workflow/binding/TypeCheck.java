@@ -26,6 +26,7 @@ public final class TypeCheck {
   private static final int MAX_TYPES = 2_000;
 
   private static final int MAX_DEPTH = 100;
+  private static final String ENDLESS = "the types nest without end.";
 
   private final boolean decoded;
   private final Set<JsonType> visited = new HashSet<>();
@@ -78,7 +79,9 @@ public final class TypeCheck {
         check(value, path);
       }
       case Unsupported unsupported -> {
-        if (!isOpen(unsupported)) {
+        if (unsupported.equals(JsonType.TOO_LARGE)) {
+          report("", ENDLESS);
+        } else if (!isOpen(unsupported)) {
           report(path, unsupported.why());
         }
       }
@@ -103,7 +106,7 @@ public final class TypeCheck {
   private void checkRecord(RecordOf record, String path) {
     boolean first = visited.add(record);
     if (first && (enclosing.size() >= MAX_DEPTH || visited.size() > MAX_TYPES)) {
-      report("", "the types nest without end.");
+      report("", ENDLESS);
     }
     if (!problems.isEmpty() || (!first && ++types > MAX_TYPES) || !enclosing.add(record)) {
       return;
