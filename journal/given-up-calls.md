@@ -13,4 +13,6 @@ At the longest interval a lane asks at most 1,024 questions a second, since each
 
 The transport learns of it through `Post.takenBack`, which it reads in the sweep that already looks for timeouts. The sender then reports a broken attempt, which the home ignores. If a wanted call were ever taken back, it would so be retried or reported as lost, and would not hang.
 
-**A wrong guess.** Closing every such request at once looked right. But a call with `onCancel` that is cancelled while its 202 is on the way gets its notice only if that 202 is read. Those requests stay for another minute, up to 256 and 4 MiB on a lane.
+**Wrong guesses.** The question looked cheap, but the home read every open request from its store to answer it. `MemoryBudgetTest` showed 11 MB read in two minutes for five calls. It now reads only their keys. The questions also kept each such workflow in the cache, and no longer do.
+
+Closing every such request at once looked right. But a call with `onCancel` that is cancelled while its 202 is on the way gets its notice only if that 202 is read. Those requests stay for another minute, up to 256 and 4 MiB on a lane.

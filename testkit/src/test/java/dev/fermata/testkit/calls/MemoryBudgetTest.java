@@ -418,12 +418,15 @@ class MemoryBudgetTest {
     serveArchive(1_000_000);
     start("w", "upload", filing("", BYTES));
     cluster.pass(Duration.ofSeconds(120));
-
-    long before = cluster.readBytes;
     cluster.failOver();
     cluster.pass(Duration.ofSeconds(120));
+
+    long before = cluster.readBytes;
     cluster.status("w");
     assertThat(cluster.readBytes - before).isBetween(1L, (long) BYTES);
+
+    cluster.pass(Duration.ofSeconds(60));
+    assertThat(cluster.readBytes - before).as("with their sender's questions").isLessThan(BYTES);
   }
 
   @Test

@@ -53,6 +53,10 @@ final class LongPolls implements LeaderTask {
   }
 
   void await(Await await, Consumer<HomeResponse> reply) {
+    if (await.hasGivenBy()) {
+      homeLog.confirm(() -> reply.accept(openCallsOf(await)));
+      return;
+    }
     var workflow = workflows.find(await.getWorkflow());
     if (mustWait(await, workflow)) {
       listen(await, reply);
@@ -97,6 +101,11 @@ final class LongPolls implements LeaderTask {
     listeners.values().forEach(waiting -> waiting.forEach(listener -> listener.timer.cancel()));
   }
 
+  private HomeResponse openCallsOf(Await await) {
+    var keys = workflows.keysGivenBy(await.getWorkflow(), await.getGivenBy());
+    return HomeResponse.newBuilder().setAppended(Appended.newBuilder().addAllCalls(keys)).build();
+  }
+
   private void onConfirmed(Await await, Consumer<HomeResponse> reply) {
     var workflow = workflows.find(await.getWorkflow());
     if (mustWait(await, workflow)) {
@@ -129,13 +138,6 @@ final class LongPolls implements LeaderTask {
   }
 
   private static HomeResponse responseTo(Await await, @Nullable WorkflowState workflow) {
-    if (await.hasGivenBy()) {
-      var open = Appended.newBuilder();
-      if (workflow != null) {
-        workflow.calls().givenBy(await.getGivenBy()).forEach(it -> open.addCalls(it.getCall()));
-      }
-      return HomeResponse.newBuilder().setAppended(open).build();
-    }
     if (workflow == null) {
       return Home.refusal(Refusal.NO_SUCH_WORKFLOW);
     }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,16 +173,25 @@ public final class CallTable {
    * The calls that the request with this nonce assigned to its sender, and that still need sending.
    */
   public List<Intent> givenBy(long nonce) {
+    return givenBy(nonce, entry -> entry.delivery().intentToSend());
+  }
+
+  /** The keys of those calls. This reads none of their requests. */
+  List<ByteString> keysGivenBy(long nonce) {
+    return givenBy(nonce, entry -> entry.call);
+  }
+
+  private <T> List<T> givenBy(long nonce, Function<CallEntry, T> part) {
     if (!isSending()) {
       return List.of();
     }
-    var intents = new ArrayList<Intent>();
+    var given = new ArrayList<T>();
     for (var entry : unanswered()) {
       if (entry.delivery != null && entry.delivery.wasGivenBy(nonce)) {
-        intents.add(entry.delivery.intentToSend());
+        given.add(part.apply(entry));
       }
     }
-    return intents;
+    return given;
   }
 
   boolean hasDetached() {

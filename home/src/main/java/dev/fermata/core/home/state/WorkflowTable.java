@@ -158,6 +158,23 @@ public final class WorkflowTable {
     return cache.peek(id);
   }
 
+  /**
+   * The open calls that one request has given to its sender. Senders keep asking, so this leaves
+   * the cache as it was.
+   */
+  public List<ByteString> keysGivenBy(String id, long nonce) {
+    var cached = isOwn(id) ? cache.peek(id) : null;
+    var workflow = cached == null ? find(id) : cached;
+    if (workflow == null) {
+      return List.of();
+    }
+    var keys = workflow.calls().keysGivenBy(nonce);
+    if (cached == null && !cache.hasChanged(workflow)) {
+      cache.remove(id);
+    }
+    return keys;
+  }
+
   /** Deletes all traces of a workflow that a split has given to another home. */
   public void discard(String id) {
     pins.removeAll(id);

@@ -75,8 +75,8 @@ public final class Caller {
     Loop.@Nullable Timer timer;
     int unanswered;
 
-    Group(String workflow, long nonce) {
-      this.watch = openCalls.watch(workflow, nonce);
+    Group(String workflow, OpenCalls.Watch watch) {
+      this.watch = watch;
       this.workflow = workflow;
     }
 
@@ -175,7 +175,8 @@ public final class Caller {
         (response, stale) -> {
           // Send the calls even if their run has stopped, since nobody else will.
           var given = new HashSet<>(response.getAppended().getCallsList());
-          var group = new Group(append.getWorkflow(), append.getNonce());
+          var watch = openCalls.watch(append.getWorkflow(), append.getNonce());
+          var group = new Group(append.getWorkflow(), watch);
           var grants = new ArrayList<Grant>(given.size());
           for (var intent : append.getProgress().getIntentsList()) {
             if (given.remove(intent.getCall())) {
@@ -212,12 +213,13 @@ public final class Caller {
         HomeRequest.newBuilder().setReclaim(reclaim),
         (response, stale) -> {
           var sends = response.getSends();
+          var watch = openCalls.watch(workflow, nonce);
           var grants = new ArrayList<Grant>();
           for (var intent : sends.getIntentsList()) {
             boolean repeat = intent.getKind() != Intent.Kind.ONCE;
             // Each is a group of its own, since a call that has waited may be near its timeout.
             grants.add(
-                new Grant(new Group(workflow, nonce), sends.getTrace(), intent, nonce, repeat));
+                new Grant(new Group(workflow, watch), sends.getTrace(), intent, nonce, repeat));
           }
           send(grants, response, stale);
         });
