@@ -29,6 +29,7 @@ HOSTS = {
     "c80dc072": "127.77.8.1",
     "5ddb48be": "127.77.9.1",
     "804cb734": "127.77.10.1",
+    "3235b326": "127.77.11.1",
 }
 PORT, SERVICE_PORT = 15100, 15110
 # They take long enough for each replica to flush its state.
@@ -39,6 +40,8 @@ host = HOSTS[commit]
 has_all_features = commit != "d5e6845"
 has_namespaces = commit not in ("d5e6845", "ed741bd2", "c80dc072")
 has_conversations = has_namespaces and commit != "5ddb48be"
+# Such a release pauses a workflow before a change may cross its reply, and counts no rewind until then.
+reviews_changes = has_conversations and commit != "804cb734"
 url = f"http://{host}:{PORT}"
 scratch = Path(tempfile.mkdtemp(prefix="fermata-release-"))
 build = Path(sys.argv[2]).resolve() if len(sys.argv) > 2 else scratch / "build"
@@ -119,8 +122,11 @@ def rewind(workflow):
     old = {"channel": "prices", "key": workflow, "match": {}}
     transact(f"raise-{workflow}", take=[old], put=[put("prices", workflow, {"amount": 2})])
     approve(workflow)
+    if reviews_changes:
+        until(lambda: status(workflow).get("paused"))
+        fermata("resume", workflow, "--waive")
     until(lambda: len(tokens[workflow]) == 2 or status(workflow).get("paused"))
-    until(lambda: status(workflow)["rewinds"] == 1)
+    until(lambda: status(workflow)["rewinds"] >= 1)
 
 
 def deploy(program, service, *options):
@@ -158,7 +164,7 @@ def converse():
         old = {"channel": "prices", "key": workflow, "match": {}}
         talk(f"/v1/transactions/change-{workflow}", {"take": [old], "put": dearer})
         say(workflow, "too")
-        until(lambda: status(workflow, "talking")["rewinds"] == 1)
+        until(lambda: reviews_changes or status(workflow, "talking")["rewinds"] == 1)
     until(lambda: status("conflicting", "talking").get("paused"))
 
 

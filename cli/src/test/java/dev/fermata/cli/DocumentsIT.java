@@ -33,7 +33,7 @@ class DocumentsIT {
   private static final Pattern HASH =
       Pattern.compile("\\b(?!ed25519\\b)(?=\\w*[a-f])(?=\\w*\\d)[0-9a-f]{7,40}\\b");
   private static final List<String> RELEASES =
-      List.of("d5e6845", "ed741bd2", "c80dc072", "5ddb48be", "804cb734");
+      List.of("d5e6845", "ed741bd2", "c80dc072", "5ddb48be", "804cb734", "3235b326");
   private static final Pattern NUMBER_OF_A_BUG_OR_FORMAT =
       Pattern.compile("(?i)\\b(bug|issue|format)s?\\s+(is\\s+)?(now\\s+)?#?\\d");
   private static final Path README = Block.ROOT.resolve("README.md");

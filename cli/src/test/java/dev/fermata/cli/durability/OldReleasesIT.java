@@ -52,7 +52,7 @@ class OldReleasesIT {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int SHOP_PORT = 15110;
-  private static final Set<String> WITH_NAMESPACES = Set.of("5ddb48be", "804cb734");
+  private static final Set<String> WITH_NAMESPACES = Set.of("5ddb48be", "804cb734", "3235b326");
 
   private record Call(String workflow, String operation, String key) {}
 
@@ -74,7 +74,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
+  @ValueSource(strings = {"d5e6845", "ed741bd2", "c80dc072", "5ddb48be", "804cb734", "3235b326"})
   void aBackupIsRestored(String release) throws IOException {
     openShop(release);
     var restore = Restore.of(FIXTURES.resolve(release).resolve("cluster.backup"));
@@ -87,7 +87,7 @@ class OldReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734", "3235b326"})
   void itsFoldersOpenInPlace(String release) throws IOException {
     unpack(release);
 
@@ -96,7 +96,7 @@ class OldReleasesIT {
 
   /** A state is durable only once it is flushed, so a stop can leave any part of a log to apply. */
   @ParameterizedTest
-  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734"})
+  @ValueSource(strings = {"ed741bd2", "c80dc072", "5ddb48be", "804cb734", "3235b326"})
   void soDoItsLogsAlone(String release) throws IOException {
     unpack(release);
     List.of("n1", "n2", "n3").forEach(it -> Commands.run("rm", "-r", dir + "/" + it + "/state"));
@@ -106,7 +106,7 @@ class OldReleasesIT {
 
   /** Its images are of empty shards, so this build applies all that the release had logged. */
   @ParameterizedTest
-  @ValueSource(strings = {"5ddb48be", "804cb734"})
+  @ValueSource(strings = {"5ddb48be", "804cb734", "3235b326"})
   void itsArchiveIsRestored(String release) throws IOException {
     openShop(release);
     var archive = Files.createDirectory(dir.resolve("archive")).toString();
@@ -173,7 +173,7 @@ class OldReleasesIT {
     if (WITH_NAMESPACES.contains(release)) {
       expectTheBookingToGoOn();
     }
-    if (release.equals("804cb734")) {
+    if (Set.of("804cb734", "3235b326").contains(release)) {
       expectNoConversationToBuyAtAnotherPrice();
     }
     assertThat(calls).extracting(Call::operation).doesNotContain("quote", "pay");
