@@ -103,7 +103,7 @@ public final class Checkpoints implements HostObjects {
     try {
       return interpreter.program().code().copy(value, new Checkpoints(interpreter));
     } catch (UnsavableException e) {
-      throw new Stop(Stop.HALTED, String.valueOf(e.getMessage()));
+      throw Stop.uncopyable(e);
     }
   }
 

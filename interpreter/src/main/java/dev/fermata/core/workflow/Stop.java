@@ -1,5 +1,6 @@
 package dev.fermata.core.workflow;
 
+import dev.fermata.continuations.codec.UnsavableException;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Halt;
 import dev.fermata.continuations.runtime.Location;
@@ -45,6 +46,7 @@ public final class Stop extends Halt {
   private final String detail;
   private Ending.Cause cause;
   private boolean intended;
+  private boolean onlyUncopyable;
 
   public Stop(String reason, String detail) {
     super(detail);
@@ -75,6 +77,17 @@ public final class Stop extends Halt {
             where + ": Others have reserved what it takes. Nothing was committed.");
     stop.intended = true;
     return stop;
+  }
+
+  static Stop uncopyable(UnsavableException why) {
+    var stop = new Stop(HALTED, String.valueOf(why.getMessage()));
+    stop.onlyUncopyable = !why.hasChangedObjects();
+    return stop;
+  }
+
+  /** Whether a copy has failed and changed nothing, so that one who can do without it may go on. */
+  boolean isOnlyUncopyable() {
+    return onlyUncopyable;
   }
 
   static Stop of(Halt halt) {
