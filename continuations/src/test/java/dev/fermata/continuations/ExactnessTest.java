@@ -68,7 +68,7 @@ class ExactnessTest {
           """
           (String) (Object) new Own()                    | module of loader 'program' ; java
           (String) (Object) Map.of().keySet()            | class jdk.proxy.$Proxy cannot
-          (String) (Object) IntUnaryOperator.identity()  | IntUnaryOperator$$Lambda cannot
+          (String) (Object) Collectors.toList().supplier() | Collectors$$Lambda cannot
           java.time.LocalDate.parse("2 3 4 1", java.time.format.DateTimeFormatter.ofPattern("d D Q F")) | {AlignedWeekOfMonth=1, DayOfMonth=2, DayOfYear=3, QuarterOfYear=4}
           """)
   void whatTheJvmWritesIntoAMessageIsTheSameInEveryJvm(String failing, String part) {

@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import toy.host.ToyHost;
 
 /** A small host: one run of one method, whose waits get answers that depend only on their order. */
@@ -39,22 +40,27 @@ final class Run implements ToyHost, HostObjects {
   }
 
   /** Runs until the first wait. */
-  static Run start(Suspendable program, String name) {
-    return new Run(program).begin(name);
+  static Run start(Suspendable program, String name, Object... input) {
+    return new Run(program).begin(name, input);
   }
 
   /** Runs to the end with every wait answered at once, as a replay would. */
-  static Step straight(Suspendable program, String name) {
+  static Step straight(Suspendable program, String name, Object... input) {
     var run = new Run(program);
     run.suspends = false;
-    return run.begin(name).step;
+    return run.begin(name, input).step;
   }
 
   /** The result of the method as javac compiled it. */
   static Object original(Class<?> type, String name) throws ReflectiveOperationException {
+    return type.getMethod(name, ToyHost.class).invoke(null, ofPlainJava());
+  }
+
+  /** A host whose waits return at once, and whose fork copies nothing. */
+  static ToyHost ofPlainJava() {
     var run = new Run(null);
     run.suspends = false;
-    return type.getMethod(name, ToyHost.class).invoke(null, run);
+    return run;
   }
 
   static Run restore(Suspendable program, byte[] checkpoint) {
@@ -91,14 +97,15 @@ final class Run implements ToyHost, HostObjects {
     return step;
   }
 
-  private Run begin(String name) {
+  private Run begin(String name, Object[] input) {
     Method method =
         program.classes().stream()
             .flatMap(type -> Arrays.stream(type.getMethods()))
             .filter(candidate -> candidate.getName().equals(name))
             .findFirst()
             .orElseThrow();
-    continuation = program.entry(method).start(this);
+    continuation =
+        program.entry(method).start(Stream.concat(Stream.of(this), Arrays.stream(input)).toArray());
     step = continuation.run();
     return this;
   }
@@ -128,7 +135,7 @@ final class Run implements ToyHost, HostObjects {
 
   @Override
   public <T> T fork(T value) {
-    return program.copy(value, HostObjects.NONE);
+    return program == null ? value : program.copy(value, HostObjects.NONE);
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.net.URI;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import javax.tools.FileObject;
@@ -48,20 +47,28 @@ final class Source {
         %s
         """
             .formatted(members, body, otherClasses);
+    return compile(Map.of("Sample", text));
+  }
+
+  /** Compiles whole files, given by the names of their classes. */
+  static Map<String, byte[]> compile(Map<String, String> texts) {
     Map<String, byte[]> classes = new TreeMap<>();
     var errors = new StringWriter();
-    var source = JavaFileObject.Kind.SOURCE;
-    var unit =
-        new SimpleJavaFileObject(URI.create("string:///Sample.java"), source) {
-          @Override
-          public CharSequence getCharContent(boolean ignoreErrors) {
-            return text;
-          }
-        };
-    if (!JAVAC.getTask(errors, writingTo(classes), null, null, null, List.of(unit)).call()) {
+    var units = texts.entrySet().stream().map(it -> unit(it.getKey(), it.getValue())).toList();
+    if (!JAVAC.getTask(errors, writingTo(classes), null, null, null, units).call()) {
       throw new IllegalArgumentException(errors.toString());
     }
     return classes;
+  }
+
+  private static JavaFileObject unit(String name, String text) {
+    var file = URI.create("string:///" + name + ".java");
+    return new SimpleJavaFileObject(file, JavaFileObject.Kind.SOURCE) {
+      @Override
+      public CharSequence getCharContent(boolean ignoreErrors) {
+        return text;
+      }
+    };
   }
 
   private static JavaFileManager writingTo(Map<String, byte[]> classes) {

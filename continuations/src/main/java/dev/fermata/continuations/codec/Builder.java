@@ -3,6 +3,7 @@ package dev.fermata.continuations.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Cursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
@@ -53,6 +54,7 @@ final class Builder implements Steps {
       throw new Shape.Unfit(LIST_HOLDS_ITS_VIEW);
     }
     settleKeyedFills();
+    reconnect();
     return Postponed.valueOf(stack.getFirst());
   }
 
@@ -73,6 +75,21 @@ final class Builder implements Steps {
       }
       broken.forEach(KeyedFill::attempt);
       before = broken;
+    }
+  }
+
+  /** Gives entries and cursors their places in collections, which are whole by now. */
+  private void reconnect() {
+    var attachments = new ArrayList<LiveEntries.Attachment>(0);
+    for (Object numbered : byNumber) {
+      switch (Postponed.valueOf(numbered)) {
+        case LiveEntries.Attachment attachment -> attachments.add(attachment);
+        case Cursor<?> cursor -> cursor.resume();
+        case null, default -> {}
+      }
+    }
+    if (!attachments.isEmpty()) {
+      LiveEntries.attach(attachments);
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shapes of collections. {@code HashMap} and {@code HashSet} have none: their order could not
@@ -46,7 +47,10 @@ final class CollectionShapes {
               Object.class,
               HOLDER,
               value -> new Parts(Derived.partsOf(value)),
-              p -> Recipe.named(p.get(0)).make(Arrays.copyOfRange(p.values(), 1, p.size())))
+              p -> {
+                requireRepeatable(p);
+                return Recipe.named(p.get(0)).make(operandsOf(p));
+              })
           .named("Derived");
 
   static {
@@ -118,6 +122,17 @@ final class CollectionShapes {
   }
 
   private CollectionShapes() {}
+
+  /** Refuses the parts of a derived value if a program's own method has had a say in it. */
+  static void requireRepeatable(Parts derived) {
+    if (!Recipe.named(derived.get(0)).isRepeatable(operandsOf(derived))) {
+      throw new Shape.Unfit("It is a view of a view of your own collection: keep a copy instead");
+    }
+  }
+
+  private static @Nullable Object[] operandsOf(Parts derived) {
+    return Arrays.copyOfRange(derived.values(), 1, derived.size());
+  }
 
   static Shape enumSet() {
     return filled(

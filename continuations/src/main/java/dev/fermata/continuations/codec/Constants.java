@@ -2,7 +2,10 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.Ordered;
+import dev.fermata.continuations.library.Wrappers;
 import java.lang.reflect.Array;
+import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -10,17 +13,19 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Collector;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +110,8 @@ final class Constants {
       boolean opened = inspecting && (value instanceof Record || value instanceof Throwable);
       if (!Leaves.isScalar(value)
           && (!hosts || opened)
-          && !descend(hosts ? new Visit(value, 0, visit.inLibrary) : visit, rules, pending)) {
+          && !descend(
+              hosts ? new Visit(value, 0, visit.inLibrary) : visit, rules, inspecting, pending)) {
         return Optional.of(value.getClass());
       }
       if (!inspecting && !numbers.containsKey(value)) {
@@ -123,7 +129,8 @@ final class Constants {
   }
 
   /** Queues the object's parts. Returns false if the object is not allowed in a constant. */
-  private boolean descend(Visit visit, ConstantRules rules, Queue<Visit> pending) {
+  private boolean descend(
+      Visit visit, ConstantRules rules, boolean inspecting, Queue<Visit> pending) {
     Object value = visit.value;
     Class<?> type = value.getClass();
     Shape shape = shapes.of(type);
@@ -155,13 +162,40 @@ final class Constants {
       }
       return true;
     } catch (Shape.Unfit _) {
-      if (value instanceof ConcurrentMap<?, ?> map) {
-        // A library's concurrent map has no shape, but the loader has made its order deterministic.
-        Stream.concat(map.keySet().stream(), map.values().stream())
-            .forEach(part -> pending.add(new Visit(part, 0, library)));
-      }
-      return library; // The contents of any other such object are saved by value.
+      contentsOf(value).forEach(part -> pending.add(new Visit(part, 0, library)));
+      return library && !(inspecting && mayHideObjects(value));
     }
+  }
+
+  /**
+   * What an object without a shape hands out, in an order that every JVM agrees on: the loader
+   * gives a library only collections whose order is deterministic.
+   */
+  private static Stream<?> contentsOf(Object value) {
+    Stream<?> contents =
+        switch (value) {
+          case Object _ when Wrappers.sourceOf(value) instanceof Object source -> Stream.of(source);
+          case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
+          case Collection<?> elements -> elements.stream();
+          case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
+          case Collector<?, ?, ?> it ->
+              Stream.of(it.supplier(), it.accumulator(), it.combiner(), it.finisher())
+                  .filter(Constants::isAProgramsWithState);
+          default -> Stream.empty();
+        };
+    return contents.filter(Objects::nonNull);
+  }
+
+  private static boolean isAProgramsWithState(Object function) {
+    return Ordered.isProgramMade(function)
+        && ObjectShapes.ofOwnFields(function.getClass()).body().apply(function).size() > 0;
+  }
+
+  /** Nothing can look into one of the JDK's lambdas. */
+  private static boolean mayHideObjects(Object value) {
+    return value.getClass().isHidden()
+        && Arrays.stream(value.getClass().getDeclaredFields())
+            .anyMatch(it -> !Modifier.isStatic(it.getModifiers()) && !it.getType().isPrimitive());
   }
 
   private static boolean isContainer(Object value) {

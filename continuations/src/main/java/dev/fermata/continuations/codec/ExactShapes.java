@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.ClassNames;
+import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Portable;
 import java.lang.reflect.Field;
@@ -34,6 +35,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -64,6 +66,8 @@ final class ExactShapes {
 
   static {
     BY_NAME.put(CONSTANT.name(), CONSTANT);
+    List.of(new LiveEntries().shape, LiveEntries.ATTACHMENT)
+        .forEach(shape -> BY_NAME.put(shape.name(), shape));
     TreeShapes.ALL.forEach(shape -> BY_NAME.put(shape.name(), shape));
     List.of(
             BigDecimal.class,
@@ -110,6 +114,7 @@ final class ExactShapes {
         ExactShapes::joinerParts,
         p -> Joiners.rebuild(p.get(0), p.get(1), p.get(2), p.get(3), p.get(4)));
     addStringBuffer();
+    addReversedLinkedList();
     add(
         new IntSummaryStatistics(),
         it -> Parts.of(it.getCount(), it.getMin(), it.getMax(), it.getSum()),
@@ -160,6 +165,8 @@ final class ExactShapes {
           throw new Shape.Unfit("Only this JVM knows it by its name: keep the name instead");
       case Throwable thrown when hasFieldsOfTheJdk(thrown.getClass()) ->
           throw new Shape.Unfit("It has fields that only the JDK can set: keep what it tells");
+      case Object _ when Derived.isDerived(value.getClass()) ->
+          CollectionShapes.requireRepeatable(new Parts(Derived.partsOf(value)));
       default -> {}
     }
   }
@@ -194,6 +201,14 @@ final class ExactShapes {
   @SuppressWarnings("JdkObsolete")
   private static void addStringBuffer() {
     add(new StringBuffer(), it -> Parts.of(it.toString()), p -> new StringBuffer(p.<String>get(0)));
+  }
+
+  @SuppressWarnings("JdkObsolete")
+  private static void addReversedLinkedList() {
+    add(
+        new LinkedList<>().reversed(),
+        view -> Parts.of(view.reversed()),
+        p -> p.<LinkedList<Object>>get(0).reversed());
   }
 
   private static void addConstantsOf(Class<?> type) {

@@ -1,13 +1,14 @@
 package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Cursor;
 import dev.fermata.continuations.library.Derived;
+import dev.fermata.continuations.library.Views;
 import dev.fermata.continuations.runtime.Thrown;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class KeyCheck {
   }
 
   /**
-   * A table with a mutable key, or a sorted view with bounds.
+   * A table with a mutable key, or a view that calls the program when it is made, or its cursor.
    *
    * @param code says whose methods it calls, for a message
    */
@@ -51,10 +52,13 @@ final class KeyCheck {
   /** Must see every object of the first walk. Returns the same shape. */
   Shape note(Object value, Shape shape) {
     if (shape.name().equals(CollectionShapes.DERIVED.name())) {
-      var parts = Derived.partsOf(value);
-      if (parts.length > 2 && (parts[1] instanceof SortedSet || parts[1] instanceof SortedMap)) {
+      if (Derived.hasBounds(value)) {
         suspects.add(new Suspect(value, shape, "the comparator of a sorted view"));
+      } else if (Derived.isMadeBy(value, "subList") && Views.restsOnProgram(value)) {
+        suspects.add(new Suspect(value, shape, "the size of a list with a subList"));
       }
+    } else if (value instanceof Cursor<?> cursor && cursor.isInShiftingRange()) {
+      suspects.add(new Suspect(value, shape, "the comparator of a sorted view"));
     } else if (CollectionShapes.hashesOrCompares(shape, value)) {
       for (var key : CollectionShapes.keysOf(value)) {
         if (!immutability.isFrozen(key)) {
@@ -96,6 +100,10 @@ final class KeyCheck {
       var value = suspect.value;
       if (Derived.isDerived(value.getClass())) {
         compareBounds(suspect);
+      } else if (value instanceof Cursor<?> cursor) {
+        if (!cursor.wouldComeBack()) {
+          return value;
+        }
       } else if (!CollectionShapes.findsEachKey(value) || !hasDistinctKeys(value)) {
         return value;
       }

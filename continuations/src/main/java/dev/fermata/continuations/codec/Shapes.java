@@ -10,6 +10,8 @@ import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.library.Entries;
 import dev.fermata.continuations.library.EnumCursor;
 import dev.fermata.continuations.library.ListCursor;
+import dev.fermata.continuations.library.Live;
+import dev.fermata.continuations.library.PassingCursor;
 import dev.fermata.continuations.library.QueueCursor;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Entry;
@@ -38,8 +40,9 @@ final class Shapes {
           ListCursor.class,
           QueueCursor.class,
           EnumCursor.class,
+          PassingCursor.class,
           Entries.class,
-          Entries.Live.class);
+          Live.class);
 
   private final ClassLoader program;
   private final ClassTable table;

@@ -1,5 +1,6 @@
 package dev.fermata.continuations.codec;
 
+import dev.fermata.continuations.library.JdkField;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -21,6 +21,7 @@ final class Walk {
   private final Steps steps;
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>(16);
   private final Deque<Visit> path = new ArrayDeque<>(4);
+  private @Nullable LiveEntries entries;
 
   /** An object whose head or body is being traversed. */
   private static final class Visit {
@@ -51,8 +52,13 @@ final class Walk {
   int from(@Nullable Object root) {
     try {
       reach(root);
-      for (Visit visit; (visit = path.peek()) != null; ) {
-        advance(visit);
+      finishPath();
+      if (entries != null) {
+        for (var attachment : entries.attachments(this::isReached)) {
+          begin(attachment, LiveEntries.ATTACHMENT);
+          finishPath();
+          steps.discard(1);
+        }
       }
       return numbers.size();
     } catch (Shape.Unfit e) {
@@ -60,6 +66,18 @@ final class Walk {
     } catch (ConcurrentModificationException e) {
       throw refusal("The collection behind this view has changed: take the view again");
     }
+  }
+
+  private void finishPath() {
+    for (Visit visit; (visit = path.peek()) != null; ) {
+      advance(visit);
+    }
+  }
+
+  private boolean isReached(Object object) {
+    return numbers.containsKey(object)
+        || constants.numberOf(object) != null
+        || constants.isInner(object);
   }
 
   private void reach(@Nullable Object value) {
@@ -79,11 +97,18 @@ final class Walk {
       steps.leaf(value);
     } else if (path.size() == MAX_DEPTH) {
       throw new Shape.Unfit("It is nested too deeply: use a list instead of a chain");
+    } else if (LiveEntries.isOne(value) && !constants.isInner(value)) {
+      entries = entries == null ? new LiveEntries() : entries;
+      begin(value, entries.shape);
     } else {
-      var visit = new Visit(value, shapeOf.apply(value));
-      path.push(visit);
-      visit.parts = visit.shape.head().apply(value);
+      begin(value, shapeOf.apply(value));
     }
+  }
+
+  private void begin(Object value, Shape shape) {
+    var visit = new Visit(value, shape);
+    path.push(visit);
+    visit.parts = shape.head().apply(value);
   }
 
   private void advance(Visit visit) {

@@ -1,16 +1,23 @@
 package dev.fermata.continuations.library;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.time.temporal.TemporalAdjuster;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +34,9 @@ public final class Derived implements InvocationHandler {
         }
       };
 
+  /** For methods of the JDK alone, so it is bounded. */
+  private static final Map<Method, MethodHandle> CALLERS = new ConcurrentHashMap<>();
+
   private final Object made;
   private final Recipe recipe;
   private final @Nullable Object[] operands;
@@ -40,7 +50,9 @@ public final class Derived implements InvocationHandler {
   static Object wrap(Object made, Recipe recipe, @Nullable Object[] operands) {
     // An operand or a program's object needs no proxy. Reversing twice gives the source, for
     // example.
-    if (Ordered.isProgramMade(made) || Arrays.stream(operands).anyMatch(given -> given == made)) {
+    if (Ordered.isProgramMade(made)
+        || isDerived(made.getClass())
+        || Arrays.stream(operands).anyMatch(given -> given == made)) {
       return made;
     }
     // No proxy can be both a List and a Deque, since each has its own reversed().
@@ -60,6 +72,20 @@ public final class Derived implements InvocationHandler {
     return isDerived(value.getClass())
         && Proxy.getInvocationHandler(value) instanceof Derived derived
         && derived.recipe.method().getName().startsWith("unmodifiable");
+  }
+
+  public static boolean isMadeBy(Object value, String method) {
+    return isDerived(value.getClass())
+        && Proxy.getInvocationHandler(value) instanceof Derived derived
+        && derived.recipe.method().getName().equals(method);
+  }
+
+  /** Whether it is a part of a sorted collection, such as a {@code headSet}. */
+  public static boolean hasBounds(Object value) {
+    return isDerived(value.getClass())
+        && Proxy.getInvocationHandler(value) instanceof Derived derived
+        && derived.operands.length > 1
+        && (derived.operands[0] instanceof SortedSet || derived.operands[0] instanceof SortedMap);
   }
 
   /** Returns the first operand that a derived value was made from, or null for any other value. */
@@ -93,19 +119,47 @@ public final class Derived implements InvocationHandler {
     if (given != null && given[0] == proxy && method.getName().equals("equals")) {
       return true;
     }
-    return call(method, made, given);
+    // The JDK remembers a range's size and a map's views, and a restored view could not.
+    if (method.getName().equals("size")
+        && Views.keysOfShiftingRange(proxy) instanceof Collection<?> keys) {
+      return count(keys);
+    }
+    boolean remembers =
+        made instanceof Map && isUnmodifiableView(proxy) && Views.restsOnProgram(proxy);
+    return call(method, remembers ? recipe.call(operands) : made, given);
+  }
+
+  private static int count(Collection<?> keys) {
+    int count = 0;
+    for (Object _ : keys) {
+      count++;
+    }
+    return count;
   }
 
   static @Nullable Object call(
       Method method, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) {
+    var given = arguments == null ? new Object[0] : arguments;
     try {
-      return method.invoke(receiver, arguments);
-    } catch (InvocationTargetException e) {
-      switch (e.getTargetException()) {
-        case RuntimeException unchecked -> throw unchecked;
-        case Error error -> throw error;
-        case Throwable checked -> throw new UndeclaredThrowableException(checked);
+      return (Object)
+          CALLERS.computeIfAbsent(method, Derived::callerOf).invokeExact(receiver, given);
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable checked) {
+      throw new UndeclaredThrowableException(checked);
+    }
+  }
+
+  /** Reflection would turn a lambda's failed cast into an {@code IllegalArgumentException}. */
+  private static MethodHandle callerOf(Method method) {
+    try {
+      var handle = MethodHandles.publicLookup().unreflect(method).asFixedArity();
+      if (Modifier.isStatic(method.getModifiers())) {
+        handle = MethodHandles.dropArguments(handle, 0, Object.class);
       }
+      return handle
+          .asType(handle.type().generic())
+          .asSpreader(Object[].class, method.getParameterCount());
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot call " + method, e);
     }
@@ -116,7 +170,7 @@ public final class Derived implements InvocationHandler {
       return;
     }
     if (type.isInterface()
-        && type.getPackageName().startsWith("java.util")
+        && (type.getPackageName().startsWith("java.util") || type == TemporalAdjuster.class)
         && Modifier.isPublic(type.getModifiers())) {
       found.add(type);
     }

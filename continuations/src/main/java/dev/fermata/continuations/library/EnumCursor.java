@@ -24,18 +24,13 @@ public final class EnumCursor<E> implements Iterator<E>, View {
 
   EnumCursor(Collection<E> source) {
     this.source = source;
-    Object origin = originOf(source);
+    Object origin = Views.originOf(source);
     members = origin instanceof EnumSet<?> set ? set.clone() : origin;
   }
 
   static boolean suits(Collection<?> source) {
-    Object origin = originOf(source);
+    Object origin = Views.originOf(source);
     return origin instanceof EnumSet || origin instanceof EnumMap;
-  }
-
-  private static Object originOf(Object view) {
-    Object viewed = Traps.viewedBy(view);
-    return viewed == null ? view : originOf(viewed);
   }
 
   @Override

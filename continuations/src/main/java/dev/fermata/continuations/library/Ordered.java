@@ -36,10 +36,11 @@ public final class Ordered {
       return source.iterator();
     }
     return switch (collection) {
-      case List<E> list ->
-          list instanceof RandomAccess ? new ListCursor<>(list, 0) : new Cursor<>(list);
-      case Queue<E> queue -> new QueueCursor<>(queue);
-      case Collection<E> view when isViewOfAQueue(view) -> new QueueCursor<>(view);
+      case List<E> list when list instanceof RandomAccess -> new ListCursor<>(list, 0);
+      case Queue<E> queue when !(queue instanceof List) -> new QueueCursor<>(queue);
+      case Collection<E> view when !(view instanceof List) && isViewOfAQueue(view) ->
+          new QueueCursor<>(view);
+      case Collection<E> view when Views.restsOnProgram(view) -> PassingCursor.over(view);
       default ->
           EnumCursor.suits(collection) ? new EnumCursor<>(collection) : new Cursor<>(collection);
     };

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fermata.continuations.runtime.Entry;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.time.temporal.TemporalAdjusters;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +17,8 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -24,9 +27,19 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +50,24 @@ import org.jspecify.annotations.Nullable;
 public record Recipe(String name, Method method) {
   private static final SortedMap<String, Recipe> ALL = new TreeMap<>();
 
+  /** Each has a {@code Collections.unmodifiable…}. A subtype comes before its supertypes. */
+  private static final List<Class<?>> KINDS_OF_VIEWS =
+      List.of(
+          NavigableMap.class,
+          SortedMap.class,
+          SequencedMap.class,
+          Map.class,
+          NavigableSet.class,
+          SortedSet.class,
+          SequencedSet.class,
+          Set.class,
+          List.class,
+          SequencedCollection.class,
+          Collection.class);
+
   static {
+    add(TemporalAdjusters.class, "(first|last|next|previous|day|of).*");
+    add(Pattern.class, "as(Match)?Predicate");
     add(Map.class, "keySet|values");
     add(List.class, "subList|reversed");
     add(Deque.class, "reversed");
@@ -60,7 +90,16 @@ public record Recipe(String name, Method method) {
             Predicate.class,
             BiPredicate.class,
             Consumer.class,
-            BiConsumer.class)) {
+            BiConsumer.class,
+            IntPredicate.class,
+            LongPredicate.class,
+            DoublePredicate.class,
+            IntUnaryOperator.class,
+            LongUnaryOperator.class,
+            DoubleUnaryOperator.class,
+            IntConsumer.class,
+            LongConsumer.class,
+            DoubleConsumer.class)) {
       add(function, "identity|andThen|compose|and|or|negate|not|isEqual|minBy|maxBy");
     }
   }
@@ -77,11 +116,69 @@ public record Recipe(String name, Method method) {
 
   /** Makes the call, with the receiver as the first operand if there is one. */
   public Object make(@Nullable Object... operands) {
-    Object made =
-        Modifier.isStatic(method.getModifiers())
-            ? Derived.call(method, null, operands)
-            : Derived.call(method, operands[0], Arrays.copyOfRange(operands, 1, operands.length));
-    return Derived.wrap(requireNonNull(made), this, operands);
+    Object receiver = receiverAmong(operands);
+    if (receiver != null && isOverriddenBy(receiver)) {
+      return call(operands); // The program may have made anything, such as a copy.
+    }
+    if (receiver != null
+        && Derived.isUnmodifiableView(receiver)
+        && Views.restsOnProgram(receiver)) {
+      // Such a view asks its source, whose answer must be kept and not asked for again.
+      var ofSource = operands.clone();
+      ofSource[0] = Derived.sourceOf(receiver);
+      return unmodifiable(make(ofSource));
+    }
+    return Derived.wrap(requireNonNull(call(operands)), this, operands);
+  }
+
+  /** Whether making it again would run none of a program's code but its comparators and sizes. */
+  public boolean isRepeatable(@Nullable Object... operands) {
+    Object receiver = receiverAmong(operands);
+    if (receiver == null || Ordered.isProgramMade(receiver)) {
+      return receiver == null || !isOverriddenBy(receiver);
+    }
+    return !Views.restsOnProgram(receiver) || Derived.isMadeBy(receiver, "subList");
+  }
+
+  Object call(@Nullable Object... operands) {
+    return Modifier.isStatic(method.getModifiers())
+        ? Derived.call(method, null, operands)
+        : Derived.call(method, operands[0], Arrays.copyOfRange(operands, 1, operands.length));
+  }
+
+  private @Nullable Object receiverAmong(@Nullable Object[] operands) {
+    return Modifier.isStatic(method.getModifiers()) ? null : operands[0];
+  }
+
+  private boolean isOverriddenBy(Object receiver) {
+    try {
+      return Ordered.isProgramMade(receiver)
+          && Ordered.isProgramClass(
+              receiver
+                  .getClass()
+                  .getMethod(method.getName(), method.getParameterTypes())
+                  .getDeclaringClass());
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(receiver.getClass() + " has no " + method, e);
+    }
+  }
+
+  /** Wraps a part of a collection as the JDK's unmodifiable view of the whole would. */
+  private Object unmodifiable(Object part) {
+    return KINDS_OF_VIEWS.stream()
+        .filter(kind -> kind.isInstance(part))
+        .filter(
+            kind ->
+                kind.isAssignableFrom(method.getReturnType())
+                    || method.getName().equals("reversed"))
+        .findFirst()
+        .map(
+            kind ->
+                "Collections.unmodifiable%s(%s)"
+                    .formatted(kind.getSimpleName(), kind.descriptorString()))
+        .map(Recipe::named)
+        .orElseThrow()
+        .make(part);
   }
 
   private static void add(Class<?> type, String namePattern) {

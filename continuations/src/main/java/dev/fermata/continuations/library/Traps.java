@@ -53,13 +53,9 @@ public final class Traps {
 
   /** Like {@link #haltIfConstant}, but also for an iterator, a key set or another view of one. */
   public static void haltIfViewOfConstant(@Nullable Object changed, Class<?> caller) {
-    for (Object at = changed; at != null; at = viewedBy(at)) {
+    for (Object at = changed; at != null; at = Views.viewedBy(at)) {
       haltIfConstant(at, caller);
     }
-  }
-
-  static @Nullable Object viewedBy(Object object) {
-    return object instanceof View view ? view.viewed() : Derived.sourceOf(object);
   }
 
   /** Returns the value to store in a caching field, or null if the field's holder is a constant. */

@@ -76,7 +76,7 @@ public final class Wrappers {
   }
 
   /** Returns null unless it is a view of something that may have a text of its own. */
-  private static @Nullable Object sourceOf(Object view) {
+  public static @Nullable Object sourceOf(Object view) {
     var source = SOURCES.isEmpty() ? null : SOURCES.get(new Key(view, null));
     return source == null ? null : source.get();
   }

@@ -29,6 +29,8 @@ final class FrameLayout {
   /** The type of a slot that holds null, or an object that is not constructed yet. */
   static final Type NOTHING = Type.getObjectType("null");
 
+  private static final String HIDDEN_BUILDER = "java/lang/AbstractStringBuilder";
+
   /** The verifier's types as {@link AnalyzerAdapter} spells them, and the locals that are live. */
   private record State(List<Object> locals, List<Object> stack, BitSet live) {}
 
@@ -100,9 +102,27 @@ final class FrameLayout {
 
   /** The {@code new} instruction whose object a constructor call is for. */
   @Nullable AbstractInsnNode allocationOf(MethodInsnNode constructor) {
+    return allocations.get(objectOf(constructor));
+  }
+
+  /** The locals, and the temporaries of the operands, that hold a constructor call's object. */
+  List<Slot> slotsOfTheObjectOf(MethodInsnNode constructor) {
+    State state = stateAt(constructor);
+    Object object = objectOf(constructor);
+    return IntStream.concat(
+            indexesOf(object, state.locals()),
+            indexesOf(object, state.stack()).map(i -> firstTemporary + i))
+        .mapToObj(i -> new Slot(i, NOTHING))
+        .toList();
+  }
+
+  private static IntStream indexesOf(Object type, List<Object> types) {
+    return IntStream.range(0, types.size()).filter(i -> types.get(i).equals(type));
+  }
+
+  private Object objectOf(MethodInsnNode constructor) {
     List<Object> stack = stateAt(constructor).stack();
-    int operands = Type.getArgumentsAndReturnSizes(constructor.desc) >> 2;
-    return allocations.get(stack.get(stack.size() - operands));
+    return stack.get(stack.size() - (Type.getArgumentsAndReturnSizes(constructor.desc) >> 2));
   }
 
   /** Whether the method can get from this call to the same call again. */
@@ -127,7 +147,8 @@ final class FrameLayout {
 
   private static Type typeOf(Object verifierType) {
     return switch (verifierType) {
-      case String name -> Type.getObjectType(name);
+      // The only superclass in the allowed JDK that a program's values can have and not name.
+      case String name -> Type.getObjectType(name.replace(HIDDEN_BUILDER, "java/lang/Object"));
       case Integer kind when kind.equals(Opcodes.INTEGER) -> Type.INT_TYPE;
       case Integer kind when kind.equals(Opcodes.LONG) -> Type.LONG_TYPE;
       case Integer kind when kind.equals(Opcodes.FLOAT) -> Type.FLOAT_TYPE;

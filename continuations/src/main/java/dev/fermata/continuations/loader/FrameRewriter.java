@@ -16,7 +16,6 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.POP;
-import static org.objectweb.asm.Opcodes.POP2;
 
 import dev.fermata.continuations.loader.Code.Slot;
 import dev.fermata.continuations.runtime.Frames;
@@ -235,16 +234,22 @@ final class FrameRewriter {
       if (instruction instanceof MethodInsnNode init
           && init.name.equals("<init>")
           && delayed.contains(layout.allocationOf(init))) {
-        List<Slot> operands = layout.operandsAt(init);
-        var arguments =
-            operands.subList(operands.size() - Type.getArgumentCount(init.desc), operands.size());
-        arguments.reversed().forEach(slot -> code.insertBefore(init, slot.store()));
-        code.insertBefore(
-            init, list(new InsnNode(POP2), new TypeInsnNode(NEW, init.owner), new InsnNode(DUP)));
-        arguments.forEach(slot -> code.insertBefore(init, slot.load()));
+        allocateJustBefore(init);
       }
     }
     delayed.forEach(allocation -> code.set(allocation, new InsnNode(ACONST_NULL)));
+  }
+
+  /** Makes the object, and puts it in every operand and local in which null has stood for it. */
+  private void allocateJustBefore(MethodInsnNode init) {
+    List<Slot> operands = layout.operandsAt(init);
+    operands.reversed().forEach(slot -> code.insertBefore(init, slot.store()));
+    code.insertBefore(init, new TypeInsnNode(NEW, init.owner));
+    for (Slot copy : layout.slotsOfTheObjectOf(init)) {
+      code.insertBefore(init, list(new InsnNode(DUP), copy.store()));
+    }
+    code.insertBefore(init, new InsnNode(POP));
+    operands.forEach(slot -> code.insertBefore(init, slot.load()));
   }
 
   private static FieldInsnNode flag(String name) {

@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -284,6 +285,8 @@ public final class Loader {
         meter.apply();
       }
     }
+    // A restored variable is cast to its class, which its method need not have been able to name.
+    type.access |= Opcodes.ACC_PUBLIC;
     return known.write(type);
   }
 

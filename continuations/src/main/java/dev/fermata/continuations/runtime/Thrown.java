@@ -3,6 +3,7 @@ package dev.fermata.continuations.runtime;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ public final class Thrown {
 
   private static final Pattern BROKEN_JDK_CLASS =
       Pattern.compile("Could not initialize class (javax?|jdk|sun|com\\.sun)\\..*");
+
+  /** {@code Pattern.compile} catches an overflow of the stack, and calls the expression invalid. */
+  private static final String OVERFLOW_IN_A_PATTERN = "Stack overflow during pattern compilation";
 
   private Thrown() {}
 
@@ -59,6 +63,13 @@ public final class Thrown {
     for (int i = 0; i < MAX_CAUSES && cause != null && !hasProgramsClass(cause); i++) {
       if (cause instanceof VirtualMachineError || cause instanceof LinkageError) {
         Frames.current().oversight().met(cause);
+        return;
+      }
+      if (cause instanceof PatternSyntaxException refusal
+          && OVERFLOW_IN_A_PATTERN.equals(refusal.getDescription())) {
+        var overflow = new StackOverflowError(OVERFLOW_IN_A_PATTERN);
+        overflow.setStackTrace(refusal.getStackTrace());
+        Frames.current().oversight().met(overflow);
         return;
       }
       cause = cause.getCause();
