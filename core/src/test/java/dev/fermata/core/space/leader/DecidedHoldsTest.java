@@ -82,6 +82,30 @@ class DecidedHoldsTest implements SpaceLeader.Host {
     assertThat(responses.getLast().getChecked().getHeldUp()).isTrue();
   }
 
+  /** A put at 4 and a take at 6 never leave the channel empty, in whichever order they are applied. */
+  @Test
+  void aLinearizableFindSeesNoGapBetweenTwoCommits() {
+    hold(1, 1);
+    apply(1, 1);
+    hold(2, -1);
+    var responses = new ArrayList<SpaceResponse>();
+    var find = Find.newBuilder().setPattern(Messages.pattern("n/k", "*")).setLinearizable(true);
+    leader.serve(SpaceRequest.newBuilder().setFind(find).build(), 0, responses::add);
+    confirmAll();
+
+    hold(3, 1);
+    apply(2, 6);
+    confirmAll();
+    apply(3, 4);
+
+    assertThat(responses).singleElement().matches(it -> it.getFound().getRowsCount() == 1);
+  }
+
+  private void apply(int attempt, long position) {
+    space.apply(Messages.settle(Messages.attempt(0, attempt), Messages.position(position)), 0);
+    rig.loop.runFor(10);
+  }
+
   @Override
   public void propose(SpaceCommand command, Consumer<Verdict> applied) {}
 
@@ -91,7 +115,9 @@ class DecidedHoldsTest implements SpaceLeader.Host {
   }
 
   private void confirmAll() {
-    unconfirmed.forEach(Runnable::run);
+    var due = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    due.forEach(Runnable::run);
     rig.loop.runFor(10);
   }
 

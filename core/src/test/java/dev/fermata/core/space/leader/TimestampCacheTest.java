@@ -1,5 +1,6 @@
 package dev.fermata.core.space.leader;
 
+import dev.fermata.core.schema.Find;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Check;
@@ -78,6 +79,34 @@ class TimestampCacheTest {
         .isEmpty();
 
     assertThat(grant("stock/b").getLatestAccess()).isEqualTo(LATE);
+  }
+
+  /** That position may be of a commit on another shard, which the find's workflow has seen. */
+  @Test
+  void aLinearizableFindIsOrderedAfterEveryEarlierPosition() {
+    Position before = rig.await(rig::nextPosition);
+    var find = Find.newBuilder().setPattern(Messages.pattern("stock/a", "*")).setLinearizable(true);
+    ask(SpaceRequest.newBuilder().setFind(find));
+    rig.loop.runFor(10);
+
+    assertThat(SerialOrder.isBefore(before, grant("stock/a").getLatestAccess())).isTrue();
+  }
+
+  @Test
+  void aCommitFetchesItsOwnPositionUntilEachReadOfThePresentHasOne() {
+    var asked = new ArrayList<Consumer<Position>>();
+    var timestampCache = new TimestampCache(asked::add);
+    var prepare = Messages.prepare(Messages.attempt(0, 1), putOn("stock/a")).getPrepare();
+    var hold = new Hold(1, prepare, ChannelPart.of(prepare.getPart()));
+    asked.get(0).accept(Messages.position(1));
+
+    timestampCache.readNow(hold.channelParts().getFirst().channel());
+    timestampCache.readNow(hold.channelParts().getFirst().channel());
+    asked.get(1).accept(Messages.position(2));
+    assertThat(timestampCache.latestAccess(hold)).isNull();
+
+    asked.get(2).accept(LATE);
+    assertThat(timestampCache.latestAccess(hold)).isEqualTo(LATE);
   }
 
   @Test

@@ -216,8 +216,12 @@ final class SnapshotReader {
     start(space.holds.lastNumber(), onceUnheld(pattern, then), then);
   }
 
-  /** Calls back once the pattern's tuples show every commit that was acknowledged before. */
+  /**
+   * Calls back once the pattern's tuples show every commit that was acknowledged before. A commit
+   * that they do not show is ordered after all of those.
+   */
   void afterEarlierCommits(Pattern pattern, Runnable then, Runnable heldUp) {
+    timestampCache.readNow(pattern.getChannel());
     startOnceConfirmed(onceUnheld(pattern, then), heldUp);
   }
 
@@ -230,6 +234,12 @@ final class SnapshotReader {
       }
       return awaited;
     };
+  }
+
+  /** Whether any hold changes what the pattern matches. */
+  boolean isHeld(Pattern pattern) {
+    var query = Query.newBuilder().setPattern(pattern).build();
+    return space.holds.youngestOverlapping(query, space.holds.lastNumber()) != 0;
   }
 
   boolean hasWaiting() {

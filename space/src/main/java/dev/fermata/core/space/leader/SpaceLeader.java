@@ -77,6 +77,7 @@ public final class SpaceLeader {
   private final TicketOffice ticketOffice;
   private final Deque<Release> releases = new ArrayDeque<>();
   private final MemoryBudget.Account holdMemory;
+  private long commits;
   private boolean closed;
 
   public SpaceLeader(
@@ -230,9 +231,7 @@ public final class SpaceLeader {
     Consumer<Found> answer = it -> send(find, it, reply);
     var channel = find.getPattern().getChannel();
     if (find.getLinearizable()) {
-      var heldUp = SpaceResponse.newBuilder().setChecked(Checked.newBuilder().setHeldUp(true));
-      snapshotReader.afterEarlierCommits(
-          find.getPattern(), () -> findLate(request, reply), () -> reply.accept(heldUp.build()));
+      findLinearizably(request, reply);
       return;
     }
     if (!find.getAfter().isEmpty()
@@ -247,6 +246,31 @@ public final class SpaceLeader {
       return;
     }
     snapshotReader.afterHolds(find.getPattern(), () -> findLate(request, reply));
+  }
+
+  /**
+   * The page also shows commits that were applied while it waited, and a hold that is still open may
+   * be ordered before those. A tuple on the page was there all the same. But an empty page may never
+   * have been true, so it is read again.
+   */
+  private void findLinearizably(SpaceRequest request, Consumer<SpaceResponse> reply) {
+    var pattern = request.getFind().getPattern();
+    long commitsBefore = commits;
+    Consumer<SpaceResponse> unlessTorn =
+        response -> {
+          var page = response.getFound();
+          if (response.hasFound()
+              && page.getRowsCount() + page.getTotal() == 0
+              && commits != commitsBefore
+              && snapshotReader.isHeld(pattern)) {
+            findLinearizably(request, reply);
+          } else {
+            reply.accept(response);
+          }
+        };
+    var heldUp = SpaceResponse.newBuilder().setChecked(Checked.newBuilder().setHeldUp(true));
+    snapshotReader.afterEarlierCommits(
+        pattern, () -> findLate(request, unlessTorn), () -> reply.accept(heldUp.build()));
   }
 
   /** The channel may have grown during a wait, so the indexer is asked again. */
@@ -426,6 +450,7 @@ public final class SpaceLeader {
 
     @Override
     public void committed(Hold hold, Position position) {
+      commits++;
       timestampCache.committed(hold, position);
       largeCommits.committed(hold);
     }

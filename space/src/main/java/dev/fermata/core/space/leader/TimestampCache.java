@@ -1,5 +1,7 @@
 package dev.fermata.core.space.leader;
 
+import java.util.BitSet;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Position;
@@ -34,6 +36,12 @@ final class TimestampCache {
 
   private long invalidations;
 
+  /** The entries that a read without a position has hit, whose position is being fetched. */
+  private BitSet fetching = new BitSet();
+
+  /** The same, for reads that came after that fetch had begun. */
+  private BitSet toFetch = new BitSet();
+
   /**
    * Starts with a new position as the low-water mark, since earlier leaders' reads are not recorded
    * here.
@@ -62,6 +70,30 @@ final class TimestampCache {
 
   void read(ReadChanges read) {
     record(ChannelHashes.of(Patterns.everyKeyOf(read.getChannel())), read.getPosition());
+  }
+
+  /**
+   * Records a read of the present. It must be ordered after all that was acknowledged before it, on
+   * any shard, so only a new position will do. Until that has come, commits fetch their own.
+   */
+  void readNow(ChannelId channel) {
+    toFetch.set(slotOf(ChannelHashes.of(channel)));
+    if (fetching.isEmpty()) {
+      fetch();
+    }
+  }
+
+  private void fetch() {
+    fetching = toFetch;
+    toFetch = new BitSet();
+    sequencer.next(
+        position -> {
+          fetching.stream().forEach(slot -> record(slot, position));
+          fetching.clear();
+          if (!toFetch.isEmpty()) {
+            fetch();
+          }
+        });
   }
 
   void checked(Check check) {
@@ -94,6 +126,9 @@ final class TimestampCache {
     var latestAccess = lowWater;
     if (latestAccess != null) {
       for (var channelPart : hold.channelParts()) {
+        if (isUnknown(channelPart.channel())) {
+          return null;
+        }
         latestAccess = SerialOrder.later(latestAccess, at(ChannelHashes.of(channelPart.channel())));
         latestAccess =
             SerialOrder.later(latestAccess, at(ChannelHashes.ofEveryKey(channelPart.channel())));
@@ -108,11 +143,20 @@ final class TimestampCache {
     }
   }
 
+  private boolean isUnknown(ChannelId channel) {
+    int slot = slotOf(ChannelHashes.of(channel));
+    return fetching.get(slot) || toFetch.get(slot);
+  }
+
+  private static int slotOf(int hash) {
+    return Math.floorMod(hash, SLOTS);
+  }
+
   private void record(int hash, Position position) {
-    latest[Math.floorMod(hash, SLOTS)] = SerialOrder.later(at(hash), position);
+    latest[slotOf(hash)] = SerialOrder.later(at(hash), position);
   }
 
   private Position at(int hash) {
-    return latest[Math.floorMod(hash, SLOTS)];
+    return latest[slotOf(hash)];
   }
 }
