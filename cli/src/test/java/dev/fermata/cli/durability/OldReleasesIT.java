@@ -134,11 +134,14 @@ class OldReleasesIT {
 
   private void openInPlace(String release) throws IOException {
     cluster = LocalCluster.open(dir);
-    // Unpacked folders have no marks, like those of rebooted machines, and their store is new.
+    // Unpacked folders have no marks, like those of rebooted machines. Before 3235b326 they have no
+    // token store either, so theirs is new.
+    if (!release.equals("3235b326")) {
     assertThatThrownBy(() -> LocalCluster.up(Plan.of(dir)))
         .hasMessageContaining("Run 'fermata unsafe-trust-disk'");
     for (var node : cluster.members()) {
       fermata("unsafe-trust-disk", node.id(), "--yes", "--cluster", node.http()).succeeds();
+    }
     }
     cluster = LocalCluster.up(Plan.of(dir));
     client = Client.of(cluster.urls());
@@ -159,7 +162,7 @@ class OldReleasesIT {
     expectWhatClientsSaw();
     expectATimerToKeepItsDeadline();
     expectParkedWorkflowsToGoOn();
-    expectRewindsToRepeatNothing();
+    expectRewindsToRepeatNothing(release);
     expectAnOwedDeedToPause();
     expectOtherBytesToPause(release);
     if (WITH_NAMESPACES.contains(release)) {
@@ -227,16 +230,20 @@ class OldReleasesIT {
   }
 
   /** Some were rewound by the release, and the others are rewound now. */
-  private void expectRewindsToRepeatNothing() {
+  private void expectRewindsToRepeatNothing(String release) {
     for (var id : List.of("stale", "stale-checkpointed")) {
       var raise = new Transaction().take("prices", id, Map.of(), 1);
       client.transact("raise-" + id, raise.put("prices", id, Map.of("amount", 2), 1));
     }
     List.of("rewound", "rewound-checkpointed", "stale", "stale-checkpointed")
         .forEach(this::approve);
-    // Every release gave a rewound run the replies of the run before it.
-    waive("rewound", Conflicts.OVER_A_REPLY);
-    waive("rewound-checkpointed", Conflicts.OVER_A_REPLY);
+    // The earlier releases gave a rewound run the replies of the run before it. Under 3235b326 an
+    // operator has allowed that, so a further pause is safe but not needed.
+    for (var id : List.of("rewound", "rewound-checkpointed")) {
+      if (!release.equals("3235b326") || settled(id).running()) {
+        waive(id, Conflicts.OVER_A_REPLY);
+      }
+    }
     waive("stale", Conflicts.OVER_A_CHANGE);
     waive("stale-checkpointed", Conflicts.OVER_A_CHANGE);
 

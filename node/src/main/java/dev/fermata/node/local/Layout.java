@@ -34,7 +34,7 @@ final class Layout {
 
   ClusterFile clusterFile() {
     var members = IntStream.range(0, plan.nodes()).mapToObj(this::member).toList();
-    return new ClusterFile(Formats.OLDEST, null, plan.shards(), plan.replicas(), members);
+    return new ClusterFile(Formats.NEWEST, null, plan.shards(), plan.replicas(), members);
   }
 
   /**
@@ -43,7 +43,7 @@ final class Layout {
   static ClusterFile convert(ClusterFile old, Plan plan) {
     var members = old.nodes().stream().map(it -> convert(it, plan.nodes(old.nodes().size())));
     return new ClusterFile(
-        Formats.OLDEST, old.id(), old.shards(), old.replicas(), members.toList());
+        Formats.NEWEST, old.id(), old.shards(), old.replicas(), members.toList());
   }
 
   private static Member convert(Member old, Plan plan) {

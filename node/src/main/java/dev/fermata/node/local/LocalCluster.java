@@ -121,10 +121,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void convertCommands(Plan plan) {
-    if (clusterFile.format() >= Formats.OLDEST) {
+    if (clusterFile.format() >= Formats.NEWEST) {
       return;
     }
-    if (members().stream().anyMatch(member -> isRunning(member.id()))) {
+    if (clusterFile.format() < Formats.OLDEST
+        && members().stream().anyMatch(member -> isRunning(member.id()))) {
       throw new IllegalStateException(
           "An earlier release of Fermata runs in %s. To upgrade it, first stop all its nodes: ./fermata down --dir %s"
               .formatted(dir, dir));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.Router;
@@ -80,6 +81,7 @@ class WorkerPoolTest {
     var view = View.newBuilder().setVersion(1);
     for (var id : List.of("leader", "control", "voter", other)) {
       view.addNodesBuilder()
+          .setMaxFormat(Formats.NEWEST)
           .setId(id)
           .setUp(true)
           .setWorker(true)

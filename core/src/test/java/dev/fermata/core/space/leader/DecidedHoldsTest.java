@@ -82,7 +82,9 @@ class DecidedHoldsTest implements SpaceLeader.Host {
     assertThat(responses.getLast().getChecked().getHeldUp()).isTrue();
   }
 
-  /** A put at 4 and a take at 6 never leave the channel empty, in whichever order they are applied. */
+  /**
+   * A put at 4 and a take at 6 never leave the channel empty, in whichever order they are applied.
+   */
   @Test
   void aLinearizableFindSeesNoGapBetweenTwoCommits() {
     hold(1, 1);

@@ -1,9 +1,9 @@
 package dev.fermata.core.space.leader;
 
-import dev.fermata.core.schema.Find;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;

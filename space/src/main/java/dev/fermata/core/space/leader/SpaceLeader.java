@@ -249,9 +249,9 @@ public final class SpaceLeader {
   }
 
   /**
-   * The page also shows commits that were applied while it waited, and a hold that is still open may
-   * be ordered before those. A tuple on the page was there all the same. But an empty page may never
-   * have been true, so it is read again.
+   * The page also shows commits that were applied while it waited, and a hold that is still open
+   * may be ordered before those. A tuple on the page was there all the same. But an empty page may
+   * never have been true, so it is read again.
    */
   private void findLinearizably(SpaceRequest request, Consumer<SpaceResponse> reply) {
     var pattern = request.getFind().getPattern();

@@ -1,8 +1,7 @@
 package dev.fermata.core.space.leader;
 
-import java.util.BitSet;
-import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.port.Sequencer;
+import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Read;
@@ -12,6 +11,7 @@ import dev.fermata.core.tuple.ChannelHashes;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
