@@ -137,11 +137,11 @@ class OldReleasesIT {
     // Unpacked folders have no marks, like those of rebooted machines. Before 3235b326 they have no
     // token store either, so theirs is new.
     if (!release.equals("3235b326")) {
-    assertThatThrownBy(() -> LocalCluster.up(Plan.of(dir)))
-        .hasMessageContaining("Run 'fermata unsafe-trust-disk'");
-    for (var node : cluster.members()) {
-      fermata("unsafe-trust-disk", node.id(), "--yes", "--cluster", node.http()).succeeds();
-    }
+      assertThatThrownBy(() -> LocalCluster.up(Plan.of(dir)))
+          .hasMessageContaining("Run 'fermata unsafe-trust-disk'");
+      for (var node : cluster.members()) {
+        fermata("unsafe-trust-disk", node.id(), "--yes", "--cluster", node.http()).succeeds();
+      }
     }
     cluster = LocalCluster.up(Plan.of(dir));
     client = Client.of(cluster.urls());
