@@ -172,9 +172,12 @@ final class Constants {
    * gives a library only collections whose order is deterministic.
    */
   private static Stream<?> contentsOf(Object value) {
+    Object wrapped = Wrappers.sourceOf(value);
+    if (wrapped != null) {
+      return Stream.of(wrapped);
+    }
     Stream<?> contents =
         switch (value) {
-          case Object _ when Wrappers.sourceOf(value) instanceof Object source -> Stream.of(source);
           case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
           case Collection<?> elements -> elements.stream();
           case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
