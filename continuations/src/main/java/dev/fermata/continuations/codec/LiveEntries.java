@@ -43,7 +43,7 @@ final class LiveEntries {
                   new Live(p.get(0), p.get(1), p.<Boolean>get(2), Collections.emptyMap(), p.get(3)))
           .named("LiveEntry");
 
-  private final Map<Object, SimpleEntry> standIns = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, SimpleEntry> standIns = new IdentityHashMap<>();
   private final List<Live> withJdkNodes = new ArrayList<>();
 
   static boolean isOne(Object value) {
@@ -52,7 +52,7 @@ final class LiveEntries {
 
   /** Returns what must follow the walk, given which maps it has reached. */
   List<Attachment> attachments(Predicate<Object> isReached) {
-    var positions = new IdentityHashMap<Map, Map<Object, Integer>>();
+    var positions = new IdentityHashMap<Map, IdentityHashMap<Object, Integer>>();
     var attachments = new ArrayList<Attachment>();
     for (Live entry : withJdkNodes) {
       var map = (Map) Views.originOf(entry);
@@ -93,11 +93,11 @@ final class LiveEntries {
   }
 
   private static boolean neverChanges(Object map) {
-    return CollectionShapes.BY_TYPE.get(map.getClass()) instanceof Shape known
-        && known.kind() == Kind.HOLDER;
+    var shape = CollectionShapes.BY_TYPE.get(map.getClass());
+    return shape != null && shape.kind() == Kind.HOLDER;
   }
 
-  private static Map<Object, Integer> positionsIn(Map<?, ?> map) {
+  private static IdentityHashMap<Object, Integer> positionsIn(Map<?, ?> map) {
     var positions = new IdentityHashMap<Object, Integer>();
     map.entrySet().forEach(node -> positions.put(node, positions.size()));
     return positions;

@@ -120,8 +120,8 @@ public final class Derived implements InvocationHandler {
       return true;
     }
     // The JDK remembers a range's size and a map's views, and a restored view could not.
-    if (method.getName().equals("size")
-        && Views.keysOfShiftingRange(proxy) instanceof Collection<?> keys) {
+    var keys = method.getName().equals("size") ? Views.keysOfShiftingRange(proxy) : null;
+    if (keys != null) {
       return count(keys);
     }
     boolean remembers =

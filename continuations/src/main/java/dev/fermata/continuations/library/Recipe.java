@@ -128,7 +128,7 @@ public record Recipe(String name, Method method) {
       ofSource[0] = Derived.sourceOf(receiver);
       return unmodifiable(make(ofSource));
     }
-    return Derived.wrap(requireNonNull(call(operands)), this, operands);
+    return Derived.wrap(call(operands), this, operands);
   }
 
   /** Whether making it again would run none of a program's code but its comparators and sizes. */
@@ -141,9 +141,10 @@ public record Recipe(String name, Method method) {
   }
 
   Object call(@Nullable Object... operands) {
-    return Modifier.isStatic(method.getModifiers())
-        ? Derived.call(method, null, operands)
-        : Derived.call(method, operands[0], Arrays.copyOfRange(operands, 1, operands.length));
+    return requireNonNull(
+        Modifier.isStatic(method.getModifiers())
+            ? Derived.call(method, null, operands)
+            : Derived.call(method, operands[0], Arrays.copyOfRange(operands, 1, operands.length)));
   }
 
   private @Nullable Object receiverAmong(@Nullable Object[] operands) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows an iterator, an entry or another view to the collection that it shows. */
 public final class Views {
+  @SuppressWarnings("JdkObsolete")
   private static final Class<?> REVERSED_LINKED_LIST = new LinkedList<>().reversed().getClass();
 
   private Views() {}
