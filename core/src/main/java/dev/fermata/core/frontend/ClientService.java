@@ -295,13 +295,13 @@ public final class ClientService {
   /** The same for text in a charset that {@link DeclaredCharsets} has named. */
   public void reply(
       String token, int status, ByteString body, String charset, Consumer<Outcome<Receipt>> then) {
-    new ReplySender(this, loop).send(token, status, body, charset, false, then);
+    new ReplySender(this, loop).send(token, 0, status, body, charset, false, then);
   }
 
   /** The same for an operator, for whom a repeat counts as recorded if it is the same answer. */
   public void answerByHand(
       String token, int status, ByteString body, Consumer<Outcome<Receipt>> then) {
-    new ReplySender(this, loop).send(token, status, body, "", true, then);
+    new ReplySender(this, loop).send(token, 0, status, body, "", true, then);
   }
 
   /** Counts a body against its home's bound. If there is no room, this refuses the request. */

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Takes a worker's heartbeats, and its responses that are no answer, to the call's home. */
+/** Takes what a worker says under its lease to the call's home. */
 public final class LeaseSender {
   private final ClientService service;
   private final Loop loop;
@@ -59,6 +59,20 @@ public final class LeaseSender {
         it ->
             HomeRequest.newBuilder()
                 .setInput(input.setWorkflow(it.workflow()).addAnswers(said.setCall(it.call()))));
+  }
+
+  /**
+   * Records a worker's success. It is the answer whether or not the lease lasts, but only under a
+   * lease that does is it a response, and so no reply of a person.
+   */
+  public void answer(
+      String token,
+      long lease,
+      int status,
+      ByteString body,
+      String charset,
+      Consumer<Outcome<Receipt>> then) {
+    new ReplySender(service, loop).send(token, lease, status, body, charset, false, then);
   }
 
   private void send(

@@ -25,7 +25,8 @@ public final class ManyReplies {
 
   private static final int MAX_SHARING_BYTES = 16 << 10;
 
-  private record Post(ReplyToken token, ByteString body, Consumer<Outcome<Receipt>> then) {}
+  private record Post(
+      ReplyToken token, long lease, ByteString body, Consumer<Outcome<Receipt>> then) {}
 
   private final ClientService service;
   private final Loop loop;
@@ -38,17 +39,19 @@ public final class ManyReplies {
 
   /**
    * Adds an answer with the status 200, to a call that has none here. {@link #send} must follow.
+   *
+   * @param lease the one that a worker has named, or 0
    */
-  public void add(String token, ByteString body, Consumer<Outcome<Receipt>> then) {
+  public void add(String token, long lease, ByteString body, Consumer<Outcome<Receipt>> then) {
     var parsed = ReplyToken.parse(token).orElse(null);
     if (parsed != null && body.size() <= MAX_SHARING_BYTES) {
       var posts = byWorkflow.computeIfAbsent(parsed.workflow(), _ -> new ArrayList<>());
       if (posts.size() < MAX_TOGETHER) {
-        posts.add(new Post(parsed, body, then));
+        posts.add(new Post(parsed, lease, body, then));
         return;
       }
     }
-    service.reply(token, OK, body, then);
+    service.leases().answer(token, lease, OK, body, "", then);
   }
 
   public void send() {
@@ -62,7 +65,8 @@ public final class ManyReplies {
       return;
     }
     var input = ReplySender.inputTo(workflow, loop);
-    posts.forEach(it -> input.addAnswers(ReplySender.posted(it.token.call(), OK, it.body)));
+    posts.forEach(
+        it -> input.addAnswers(ReplySender.posted(it.token.call(), it.lease, OK, it.body)));
     int bytes = posts.stream().mapToInt(post -> post.body.size()).sum();
     service.<HomeResponse>begin(
         workflow,
@@ -102,6 +106,6 @@ public final class ManyReplies {
   }
 
   private void sendAlone(Post post) {
-    service.reply(post.token.text(), OK, post.body, post.then);
+    service.leases().answer(post.token.text(), post.lease, OK, post.body, "", post.then);
   }
 }

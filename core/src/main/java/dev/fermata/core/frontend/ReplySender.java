@@ -16,8 +16,12 @@ import java.util.function.Consumer;
 
 /** Takes the answer to a call to its workflow's home. */
 record ReplySender(ClientService service, Loop loop) {
+  /**
+   * @param lease the one that a worker has named, or 0
+   */
   void send(
       String token,
+      long lease,
       int status,
       ByteString body,
       String charset,
@@ -33,7 +37,7 @@ record ReplySender(ClientService service, Loop loop) {
       return;
     }
     var id = parsed.get().workflow();
-    var answer = posted(parsed.get().call(), status, body).setCharset(charset);
+    var answer = posted(parsed.get().call(), lease, status, body).setCharset(charset);
     var input = inputTo(id, loop).setByHand(byHand).addAnswers(answer);
     service.begin(
         id,
@@ -48,8 +52,8 @@ record ReplySender(ClientService service, Loop loop) {
         });
   }
 
-  static Answer.Builder posted(ByteString call, int status, ByteString body) {
-    return CallResults.answer(call, status, body).toBuilder().setPosted(true);
+  static Answer.Builder posted(ByteString call, long lease, int status, ByteString body) {
+    return CallResults.answer(call, status, body).toBuilder().setPosted(true).setUnderLease(lease);
   }
 
   static Input.Builder inputTo(String workflow, Loop loop) {

@@ -55,6 +55,10 @@ record Reply(
     return new Reply(token, status, other, charset, lease, headers);
   }
 
+  long leaseOrZero() {
+    return lease == null ? 0 : ClaimRoutes.parseLease(lease);
+  }
+
   /** A success is the answer whether or not its lease lasts, since the work has been done. */
   boolean endsOnlyTheAttempt() {
     return lease != null && (status == ACCEPTED || !Retries.isSuccess(status));

@@ -44,7 +44,7 @@ record ReplyRoutes(ClientService clientService) {
         exchange,
         (reply, then) -> {
           if (reply.status() == 200) {
-            successes.add(reply.token(), reply.body(), then);
+            successes.add(reply.token(), reply.leaseOrZero(), reply.body(), then);
           } else {
             post(reply, then);
           }
@@ -59,13 +59,15 @@ record ReplyRoutes(ClientService clientService) {
   }
 
   private void post(Reply reply, Consumer<Outcome<Receipt>> then) {
+    long lease = reply.leaseOrZero();
     if (reply.endsOnlyTheAttempt()) {
-      long lease = ClaimRoutes.parseLease(reply.lease());
       clientService
           .leases()
           .respond(reply.token(), lease, reply.status(), reply.body(), reply.headers(), then);
     } else {
-      clientService.reply(reply.token(), reply.status(), reply.body(), reply.charset(), then);
+      clientService
+          .leases()
+          .answer(reply.token(), lease, reply.status(), reply.body(), reply.charset(), then);
     }
   }
 

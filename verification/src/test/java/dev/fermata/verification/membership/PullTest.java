@@ -135,7 +135,7 @@ class PullTest {
     for (int i = 0; i < 3; i++) {
       int index = i;
       var token = i < 2 ? calls.get(i).token() : new ReplyToken("w", UNKNOWN_CALL).text();
-      replies.add(token, bodies.get(i), it -> outcomes[index] = it.getClass().getSimpleName());
+      replies.add(token, 0, bodies.get(i), it -> outcomes[index] = it.getClass().getSimpleName());
     }
     replies.send();
     fleet.scheduler.runFor(1_000);

@@ -5,6 +5,7 @@ import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.scheduling.StartGates;
 import dev.fermata.core.home.scheduling.WorkflowScheduler;
 import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.Leases;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.schema.Answer;
@@ -175,7 +176,28 @@ final class AnswerIntake {
   }
 
   private void record(Input input, Consumer<HomeResponse> reply) {
-    homeLog.stamp(HomeCommand.newBuilder().setInput(input).build(), it -> recordStamped(it, reply));
+    var command = HomeCommand.newBuilder().setInput(withLeasesResolved(input));
+    homeLog.stamp(command.build(), it -> recordStamped(it, reply));
+  }
+
+  /** A worker's answer under its lease stands for a response. A 202 would have ended that lease. */
+  private Input withLeasesResolved(Input input) {
+    var workflow = workflows.find(input.getWorkflow());
+    var resolved = input;
+    for (int i = 0; i < input.getAnswersCount(); i++) {
+      var answer = input.getAnswers(i);
+      if (answer.getUnderLease() != 0) {
+        boolean isResponse =
+            workflow != null
+                && new Leases(workflow.calls())
+                        .intentOf(
+                            answer.getCall(), answer.getUnderLease(), homeLog.lastAppliedStamp())
+                    != null;
+        var plain = answer.toBuilder().clearUnderLease().setPosted(!isResponse);
+        resolved = resolved.toBuilder().setAnswers(i, plain).build();
+      }
+    }
+    return resolved;
   }
 
   private void recordStamped(HomeCommand command, Consumer<HomeResponse> reply) {
