@@ -302,7 +302,8 @@ paths:
           in: query
           description: >
             With the lease of a claimed call, a 202 or a failure counts as that response to a pushed call would.
-            It ends the lease, and is 410 if the lease has ended already. Any other success needs no lease.
+            It ends the lease, and is 410 if the lease has ended already. Any other success needs no lease,
+            but only under one that lasts does it count as a response, and not as a person's reply.
           schema: { type: string }
         - { name: retryAfter, in: query, description: 'With `lease`, the seconds until the next attempt.', schema: { type: integer, minimum: 0 } }
         - { name: busy, in: query, description: 'With `lease`, what `Fermata-Busy` says in a response.', schema: { type: boolean } }
