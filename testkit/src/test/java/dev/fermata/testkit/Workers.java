@@ -33,10 +33,17 @@ public enum Workers {
   EVICTING;
 
   public TestCluster cluster(Class<?>... workflows) {
+    return cluster(false, workflows);
+  }
+
+  /**
+   * @param resumes see {@link TestCluster#resumingAtEveryWait}
+   */
+  public TestCluster cluster(boolean resumes, Class<?>... workflows) {
     boolean guesses = this == GUESSING || this == EVICTING;
     return new TestCluster(
         List.of(workflows),
-        this == EVICTING ? Program::resumingAtEveryWait : program -> program,
+        resumes || this == EVICTING ? Program::resumingAtEveryWait : program -> program,
         settings -> settings.withSpeculateAfter(guesses ? 0 : Integer.MAX_VALUE),
         this::isolation);
   }

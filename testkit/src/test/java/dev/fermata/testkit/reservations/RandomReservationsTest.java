@@ -1,5 +1,8 @@
 package dev.fermata.testkit.reservations;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.reservations.Cart.BRANCHES;
 import static dev.fermata.testkit.reservations.Cart.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A {@link Cart} reserves, takes, puts, cancels and is rewound at random. After each step rivals
  * find out how many copies it keeps, and that is judged only by what the cart has been told.
  */
+@ParameterizedClass
+@EnumSource(Workers.class)
 class RandomReservationsTest {
   private static final int STEPS = 40;
 
@@ -43,8 +48,8 @@ class RandomReservationsTest {
     boolean mayBeReliedOn;
   }
 
-  private final TestCluster cluster = TestCluster.of(Cart.class);
-  private final Stub<Prompt, Step> shopper = cluster.stub(Cart.NEXT, Prompt.class);
+  private final TestCluster cluster;
+  private final Stub<Prompt, Step> shopper;
   private final Map<Integer, Stub<Prompt, Step>.Held> prompts = new TreeMap<>();
   private final Map<Integer, Hand> hands = new TreeMap<>();
   private final Deque<Run> rivals = new ArrayDeque<>();
@@ -56,6 +61,11 @@ class RandomReservationsTest {
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 60));
+  }
+
+  RandomReservationsTest(Workers workers) {
+    cluster = workers.cluster(Cart.class);
+    shopper = cluster.stub(Cart.NEXT, Prompt.class);
   }
 
   @ParameterizedTest

@@ -1,5 +1,8 @@
 package dev.fermata.testkit.review;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import dev.fermata.testkit.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
@@ -28,6 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * call may be its reply. So no commit may have a tuple from before that call which is newer than
  * such a reply, unless an operator has waived that.
  */
+@ParameterizedClass
+@EnumSource(Workers.class)
 class RandomRetriesTest {
   private static final int MAX_MOMENTS = 60;
   private static final Duration MOMENT = Duration.ofMillis(1_300);
@@ -37,12 +42,16 @@ class RandomRetriesTest {
   private static final AtomicInteger RUNS = new AtomicInteger();
   private static final AtomicInteger COMMITS_AFTER_A_REWIND = new AtomicInteger();
 
-  private final TestCluster cluster = TestCluster.of(Errands.class);
+  private final TestCluster cluster;
   private final Map<Integer, Long> firstSaidAt = new HashMap<>();
   private final long[] records = new long[Errands.CHANNELS];
   private final List<String> events = new ArrayList<>();
   private long now = 1;
   private long waivedAt;
+
+  RandomRetriesTest(Workers workers) {
+    cluster = workers.cluster(Errands.class);
+  }
 
   /** A hunt can name more with -Dfrom and -Dseeds. */
   static LongStream seeds() {

@@ -1,5 +1,9 @@
 package dev.fermata.testkit.rewinds;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.rewinds.Generated.ASK;
 import static dev.fermata.testkit.rewinds.Generated.GATE;
 import static dev.fermata.testkit.rewinds.Generated.ITEMS;
@@ -30,11 +34,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rewinds generated programs again and again. Run more seeds with {@code -Dseeds=1000}. */
+@ParameterizedClass
+@EnumSource(Workers.class)
 class GeneratedRewindsTest {
   private static final int ITEM_COUNT = 4;
   private static final int RUNS = 4;
   private static final List<Kind> STEADY_KINDS =
       List.of(Kind.SEQUENCE, Kind.MOVE, Kind.FORKS, Kind.RACE, Kind.SLEEP, Kind.COMMON_CALL);
+
+  @Parameter private Workers workers = Workers.PLAIN;
 
   private int ids;
 
@@ -121,9 +129,7 @@ class GeneratedRewindsTest {
     Trial(long seed, List<Kind> kinds) {
       random = new Random(seed * 0x9e3779b97f4a7c15L);
       cluster =
-          random.nextBoolean()
-              ? TestCluster.of(Generated.class)
-              : TestCluster.resumingAtEveryWait(Generated.class);
+ workers.cluster(!random.nextBoolean(), Generated.class);
       oracle = cluster.stub(ASK, Ask.class).answer(ask -> ask);
       racer = cluster.stub(RACER, Ask.class);
       gate = cluster.stub(GATE, Ask.class);

@@ -1,5 +1,9 @@
 package dev.fermata.testkit.waits;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.waits.Scripts.PRICES;
 import static dev.fermata.testkit.waits.Scripts.TOKENS;
 import static dev.fermata.testkit.waits.Scripts.VALUES;
@@ -30,10 +34,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random scripts of timed waits, among tuples that come and go. Each must come to an end once the
  * space is at rest, and what it reports must be true of the space at its commit.
  */
+@ParameterizedClass
+@EnumSource(Workers.class)
 class RandomWaitsTest {
   private static final List<String> KEYS = List.of("a", "b", "c");
   private static final List<Verb> VERBS =
       Stream.concat(Collections.nCopies(6, Verb.WAIT).stream(), Stream.of(Verb.values())).toList();
+
+  @Parameter private Workers workers = Workers.PLAIN;
 
   private final List<Token> space = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
@@ -51,9 +59,7 @@ class RandomWaitsTest {
   void aScriptEndsAndIsTrueAtItsCommit(int seed) {
     random = new SplittableRandom(seed);
     cluster =
-        random.nextInt(3) == 0
-            ? TestCluster.resumingAtEveryWait(Scripts.class)
-            : TestCluster.of(Scripts.class);
+ workers.cluster(        random.nextInt(3) == 0, Scripts.class);
     var deeds = cluster.stub(Scripts.DEED, Note.class).answer(it -> it);
     cluster.stub(Scripts.QUESTION, Note.class).answer(it -> it);
     cluster.put(PRICES.at(""), new Price(price));
