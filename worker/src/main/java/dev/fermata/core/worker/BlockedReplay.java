@@ -11,10 +11,6 @@ import java.util.List;
 
 /** What a workflow waits for while the replay of its review lacks a tuple. */
 final class BlockedReplay {
-  private static final String WHY =
-      "A match turned false after a reply: it needed %s. Its replay now waits for a tuple on %s."
-          + " Put such a tuple or the old one, or cancel the workflow.";
-
   private BlockedReplay() {}
 
   /**
@@ -40,6 +36,9 @@ final class BlockedReplay {
             .distinct()
             .limit(Conflicts.MAX_CAUSES);
     return blocked.setWhy(
-        WHY.formatted(needed.collect(joining("; and ")), channels.collect(joining(" or "))));
+        """
+        A match turned false after a reply: it needed %s. Its replay now waits for a tuple on %s. \
+        Put such a tuple or the old one, or cancel the workflow."""
+            .formatted(needed.collect(joining("; and ")), channels.collect(joining(" or "))));
   }
 }
