@@ -1,8 +1,5 @@
 package dev.fermata.testkit.reservations;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.reservations.Cart.BRANCHES;
 import static dev.fermata.testkit.reservations.Cart.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.Workers;
 import dev.fermata.testkit.reservations.Cart.Prompt;
 import dev.fermata.testkit.reservations.Cart.Step;
 import dev.fermata.testkit.reservations.Cart.Unit;
@@ -24,7 +22,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**

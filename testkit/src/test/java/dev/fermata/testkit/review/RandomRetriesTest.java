@@ -1,12 +1,10 @@
 package dev.fermata.testkit.review;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import dev.fermata.testkit.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.Workers;
 import dev.fermata.testkit.review.Errands.Dated;
 import dev.fermata.testkit.review.Errands.Got;
 import dev.fermata.testkit.review.Errands.Script;
@@ -23,7 +21,9 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**

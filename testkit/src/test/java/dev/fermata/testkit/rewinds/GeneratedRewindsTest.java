@@ -1,9 +1,5 @@
 package dev.fermata.testkit.rewinds;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.rewinds.Generated.ASK;
 import static dev.fermata.testkit.rewinds.Generated.GATE;
 import static dev.fermata.testkit.rewinds.Generated.ITEMS;
@@ -15,6 +11,7 @@ import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.Workers;
 import dev.fermata.testkit.rewinds.Generated.Ask;
 import dev.fermata.testkit.rewinds.Generated.Item;
 import dev.fermata.testkit.rewinds.Generated.Kind;
@@ -30,7 +27,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rewinds generated programs again and again. Run more seeds with {@code -Dseeds=1000}. */
@@ -128,8 +128,7 @@ class GeneratedRewindsTest {
 
     Trial(long seed, List<Kind> kinds) {
       random = new Random(seed * 0x9e3779b97f4a7c15L);
-      cluster =
- workers.cluster(!random.nextBoolean(), Generated.class);
+      cluster = workers.cluster(!random.nextBoolean(), Generated.class);
       oracle = cluster.stub(ASK, Ask.class).answer(ask -> ask);
       racer = cluster.stub(RACER, Ask.class);
       gate = cluster.stub(GATE, Ask.class);

@@ -1,9 +1,5 @@
 package dev.fermata.testkit.waits;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import dev.fermata.testkit.Workers;
 import static dev.fermata.testkit.waits.Scripts.PRICES;
 import static dev.fermata.testkit.waits.Scripts.TOKENS;
 import static dev.fermata.testkit.waits.Scripts.VALUES;
@@ -12,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.TestCluster;
+import dev.fermata.testkit.Workers;
 import dev.fermata.testkit.waits.Scripts.Done;
 import dev.fermata.testkit.waits.Scripts.Note;
 import dev.fermata.testkit.waits.Scripts.Part;
@@ -27,7 +24,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -58,8 +58,7 @@ class RandomWaitsTest {
   @MethodSource("seeds")
   void aScriptEndsAndIsTrueAtItsCommit(int seed) {
     random = new SplittableRandom(seed);
-    cluster =
- workers.cluster(        random.nextInt(3) == 0, Scripts.class);
+    cluster = workers.cluster(random.nextInt(3) == 0, Scripts.class);
     var deeds = cluster.stub(Scripts.DEED, Note.class).answer(it -> it);
     cluster.stub(Scripts.QUESTION, Note.class).answer(it -> it);
     cluster.put(PRICES.at(""), new Price(price));
