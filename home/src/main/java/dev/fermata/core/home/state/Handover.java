@@ -29,12 +29,10 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
   void ofLostSender() {
     long room = room();
     for (var entry : List.copyOf(table.unanswered())) {
-      if (entry.delivery != null && reclaim.getLost().equals(entry.delivery.owner())) {
+      if (entry.delivery != null && isTaken(entry.delivery)) {
         if (entry.delivery.wasHeldFrom(reclaim)) {
           entry.delivery.waitUntil(grant.time());
           table.changed(entry);
-        } else if (reclaim.getOnlyHeld()) {
-          continue;
         } else if (entry.kind == Intent.Kind.ONCE || (room > 0 && !hasRate(entry))) {
           room -= entry.kind == Intent.Kind.ONCE ? 0 : entry.delivery.intent().getSerializedSize();
           handOver(entry);
@@ -54,6 +52,11 @@ record Handover(CallTable table, Reclaim reclaim, Grant grant) {
         && reclaim.getNewOwner().equals(entry.delivery.owner())) {
       handOver(entry);
     }
+  }
+
+  private boolean isTaken(Delivery call) {
+    return reclaim.getLost().equals(call.owner())
+        && (!reclaim.getOnlyHeld() || call.wasHeldFrom(reclaim));
   }
 
   private boolean hasRate(CallEntry entry) {
