@@ -11,5 +11,6 @@ A step also read at most 256 recovery points, which is fewer than a busy standby
 Each recovery point carries the time at which the last whole round ended, so a new leader knows it too. `fermata archive` shows it, and `fermata_shard_archive_scrub_age_seconds` gives its age.
 
 **Test.** `DamagedArchiveTest.theCheckGoesRoundUnderLoadAndSaysWhen`, with `--every` at 500 ms and at 5 s. The script that showed it passes.
+The test first passed without the fix, since its puts bypassed the standby's gate and so asked for no recovery points.
 
 **Cost.** A busy standby now really reads two old recovery points for each new one, as the manual always said.

@@ -10,4 +10,6 @@
 
 **Test.** `SlowSyncsTest.aMajorityWithVerySlowDisksElectsALeader`. That class had tried syncs of at most 80 ms. With syncs of 1 to 2.4 s, the next commit now comes 8 to 21 s after the death, in virtual time.
 
+On real nodes with syncs of 2 s, commits went on after 30 s. The test first passed without the fix, since simulated syncs vary and overlap, so it now has syncs of 3.3 s.
+
 **Cost.** After more than four failed terms in a row, a candidate waits about as long again as it has already tried, and at most 40 s.

@@ -33,7 +33,7 @@ class SlowSyncsTest {
   }
 
   @ParameterizedTest(name = "syncs of {0} and {1} ms")
-  @CsvSource({"1000, 1000", "2000, 2000", "1, 2400", "2400, 2400"})
+  @CsvSource({"1000, 1000", "2000, 2000", "1, 2400", "3300, 3300"})
   void aMajorityWithVerySlowDisksElectsALeader(int oneMillis, int otherMillis) {
     var s = new Script(3, Settings.DEFAULT);
     s.b.disk.setSyncMillis(oneMillis);

@@ -54,13 +54,13 @@ class DamagedArchiveTest {
     var name = objects.ceilingKey("log/");
     var checked = new TreeSet<Long>();
     var problems = new HashSet<String>();
-    for (int tick = 0; tick < 9_000; tick++) {
-      busy.put("k" + tick, _ -> {});
-      busy.fleet.scheduler.runFor(10);
-      if (tick == 1_500) {
+    for (int tick = 0; tick < 3_000; tick++) {
+      busy.put("k" + tick, busy.toClient(_ -> {}));
+      busy.fleet.scheduler.runFor(20);
+      if (tick == 500) {
         objects.compute(name, (_, whole) -> new byte[whole.length]);
       }
-      if (tick % 10 == 0) {
+      if (tick % 5 == 0) {
         busy.admin()
             .archive()
             .status(
