@@ -19,12 +19,12 @@ A workflow that is never migrated writes the memo once for each name, so that a 
 
 Five cases needed more than that:
 
-- **The places after the last event.** The old program has run on from its last event to the waits that are open, so those places are passed too. A workflow that has never appended has passed none.
+- **The places after the last event.** The old program has run on from its last event to the waits that are open. A place there is passed only if the new program comes from it to such a wait ([4020](bugs/4020-patch-false-at-unreached-place.md)). A workflow that has never appended has passed none.
 - **An append in the middle of a slice.** A branch that was forked but has not run yet has not put its name into the memo, so a second migration took that name for new (seed 500000010588, 1 of 1,600). The old program's replay now also lists the names that it asks. If that replay fails, the memo alone decides.
-- **A failed workflow.** The old side may be the very code that threw. If the migration is refused and the old program has stopped, it is tried once more with true for the places after the last event.
+- **A failed workflow.** The old side may be the very code that threw. So the places of a step whose exception nobody has handled are true ([4025](bugs/4025-patch-cannot-mend-a-branch.md)).
 - **A retry that owes deeds.** The first version counted only what the migration's replay reaches. A retry that sleeps again reaches its later mails only days afterwards, would have mended them, and would have been paused for the old ones.
   The memo now lists the deeds that were owed at the migration. New names are false until those are made again.
-- **A rollback.** Code without the patch passes more places. A name that a migration's program does not ask is therefore dropped, or marked dormant if it has counts, and the next migration counts it again.
+- **A rollback.** Code without the patch passes more places. A name that a migration's program does not ask is therefore dropped, or marked dormant if it has been asked, and the next migration counts it again. The passes that were true stay so ([3002](bugs/3002-going-back-turns-a-patch-false.md)).
 
 A branch is known by its path, as it is for the keys of its calls. A retry that moves it to another place gets true there. If that changes a deed, the rule for deeds pauses the workflow, so nothing is sent twice.
 

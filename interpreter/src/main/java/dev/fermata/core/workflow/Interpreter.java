@@ -296,6 +296,7 @@ public final class Interpreter {
     var routine = Objects.requireNonNull(branch.routine);
     branch.waitingFor = null;
     running = branch;
+    ledger.notes.stepBegins(branch, reply);
     var frames = Frames.current();
     long spentBefore = frames.spent();
     var step = receipts.during(() -> reply == null ? routine.start() : routine.resume(reply));
@@ -319,6 +320,7 @@ public final class Interpreter {
           end(branch, new Reply.Failure(exception, Location.of(exception).toString()));
       case Step.Halted(var halt) -> throw Stop.of(halt);
     }
+    ledger.notes.stepEnds(this, branch);
   }
 
   void end(Branch branch, Reply outcome) {

@@ -24,4 +24,25 @@ public final class TrialNotes {
 
   /** Null unless the journal is another program's. */
   Patches.@Nullable Trial patches;
+
+  /** Null unless a migration compares this run with that of another program. */
+  @Nullable Steps steps;
+
+  void stepBegins(Branch branch, @Nullable Reply reply) {
+    if (steps != null) {
+      steps.begin(branch, reply);
+      if (patches != null) {
+        patches.places.begin(branch, steps.of(branch));
+      }
+    }
+  }
+
+  void stepEnds(Interpreter run, Branch branch) {
+    if (steps != null) {
+      steps.end(branch);
+      if (patches != null) {
+        patches.places.end(run, branch, steps.of(branch));
+      }
+    }
+  }
 }

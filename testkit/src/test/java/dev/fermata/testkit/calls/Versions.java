@@ -44,12 +44,14 @@ final class Versions {
         static <T> T tell(Flow flow, T news) { flow.call(TELL, new Note("" + news)); return news; }
         static <T> T hold(Flow flow, T kept) { flow.call(HOLD.question(), new Note("")); return kept; }
         %s
-        @Workflow(readOnly = %s) static String run(Flow flow, Nothing input) { %s }
+        @Workflow(readOnly = %s, pauseOnFailure = %s)
+        static String run(Flow flow, Nothing input) { %s }
       }
       """;
 
   final ScriptedCluster cluster = new ScriptedCluster(1);
   boolean readOnly;
+  boolean pausesOnFailure;
   String members = "";
 
   /** The version that was deployed last. */
@@ -65,7 +67,7 @@ final class Versions {
 
   /** Runs the old version as far as it gets, and deploys the new. */
   void start(String body) {
-    var source = SOURCE.formatted(members, readOnly, body);
+    var source = SOURCE.formatted(members, readOnly, pausesOnFailure, body);
     var choice = "\\[\\[(.*?)\\|(.*?)]]";
     deploy(source.replaceAll(choice, "$1"));
     cluster.<Status>done(

@@ -125,6 +125,31 @@ class PatchesTest {
   }
 
   @Test
+  void anAnswerOutlastsAProgramThatLacksThePatch() {
+    var run = start("adds");
+    moveTo(Second.class, run);
+    skip(DAY);
+    moveTo(Third.class, run);
+    skip(DAY);
+    moveTo(Second.class, run);
+    skip(DAY);
+    moveTo(First.class, run);
+    moveTo(Second.class, run);
+
+    assertThat(run.result(String.class)).isEqualTo("fTfTT v2");
+  }
+
+  @Test
+  void oneThatStartedWithThePatchKeepsItOnItsWayBack() {
+    cluster.redeploy(Second.class);
+    var run = start("adds");
+    moveTo(Third.class, run);
+    moveTo(Second.class, run);
+
+    assertThat(run.result(String.class)).isEqualTo("TTTTT v2");
+  }
+
+  @Test
   void oneThatHasTakenTheNewSideCannotGoBack() {
     cluster.redeploy(Second.class);
     var run = start("approves");

@@ -24,6 +24,7 @@ final class Purchases {
         switch (how) {
           case "approves" -> approve(flow, version);
           case "reminds" -> remind(flow, version);
+          case "adds" -> add(flow, version);
           case "fails" -> divide(flow, version);
           case "chains" -> chain(flow);
           default -> askMany(flow, version, Integer.parseInt(how));
@@ -52,6 +53,16 @@ final class Purchases {
       flow.count(AUDITS.exactly(new Text("" + day))); // A new claim has all of them checked.
     }
     return "";
+  }
+
+  /** Only the second version has the patch. */
+  private static String add(Flow flow, int version) {
+    var answers = new StringBuilder();
+    for (int day = 0; day < 5; day++) {
+      answers.append(version == 2 && flow.patched("tax") ? "T" : "f");
+      flow.sleep(DAY);
+    }
+    return answers.toString();
   }
 
   private static String divide(Flow flow, int version) {

@@ -23,7 +23,6 @@ import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Descriptions;
 import dev.fermata.core.workflow.Execution;
 import dev.fermata.core.workflow.Ledger;
-import dev.fermata.core.workflow.Patches;
 import dev.fermata.core.workflow.Pause;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Reply;
@@ -36,6 +35,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -70,6 +70,9 @@ public final class MigrationCheck {
   /** The trouble of an old program that cannot run on. */
   private static final String STOPPED = "stopped";
 
+  /** One trial finds all wrong answers of patches, but for those that the right ones lead to. */
+  private static final int MAX_VOID_TRIALS = 8;
+
   private record NewClaim(Claim claim, long event) {}
 
   private final Program program;
@@ -79,13 +82,12 @@ public final class MigrationCheck {
   /** The given-up deeds that the program waits for, and is allowed to make again. */
   private final Set<ByteString> repeatedCalls = new LinkedHashSet<>();
 
-  /** See {@link Patches#takeOver}. */
-  private final boolean patchesAfterTheEnd;
+  /** By each branch's path, the first place of a new patch that the old program has not passed. */
+  private final Map<Long, Integer> firstUnreached = new HashMap<>();
 
-  private boolean hasAskedAPatch;
+  private int voidTrials;
 
-  private MigrationCheck(Program program, MigrationQuestion question, boolean patchesAfterTheEnd) {
-    this.patchesAfterTheEnd = patchesAfterTheEnd;
+  private MigrationCheck(Program program, MigrationQuestion question) {
     this.program = program;
     this.question = question;
     businessKeys = new BusinessKeys(question);
@@ -96,23 +98,10 @@ public final class MigrationCheck {
     if (question.getConversion()) {
       return ConversionCheck.of(program, question);
     }
-    var check = new MigrationCheck(program, question, false);
-    if (question.getBaselineOnly()) {
-      return MigrationVerdict.newBuilder().setBaseline(check.baseline()).build();
-    }
-    var verdict = check.check();
-    if (verdict.getDifference().isEmpty()
-        || !check.hasAskedAPatch
-        || !question.getBaseline().getTroublesList().contains(STOPPED)) {
-      return verdict;
-    }
-    // The old side of a patch may be the very code that has failed.
-    var patched = new MigrationCheck(program, question, true).check();
-    return patched.getDifference().isEmpty() ? patched : verdict;
-  }
-
-  private MigrationVerdict check() {
-    return check(businessKeys.addedTo(question.getHistory()));
+    var check = new MigrationCheck(program, question);
+    return question.getBaselineOnly()
+        ? MigrationVerdict.newBuilder().setBaseline(check.baseline()).build()
+        : check.check(check.businessKeys.addedTo(question.getHistory()));
   }
 
   /** Runs the old program as far as {@link #check} runs the new one, unless it is a runaway. */
@@ -120,6 +109,7 @@ public final class MigrationCheck {
     var history = question.getHistory();
     var baseline = MigrationBaseline.newBuilder();
     var execution = open(history);
+    execution.interpreter().patches().followTheOldProgram();
     var premises = new Premises(execution, MigrationBaseline.getDefaultInstance());
     var terms = new AnswerTerms(program, execution, question);
     var asked = new AskedQuestions(execution, question);
@@ -137,8 +127,8 @@ public final class MigrationCheck {
     terms.addTo(baseline);
     asked.addTo(baseline);
     businessKeys.addTo(baseline, program, execution.notes());
+    execution.interpreter().patches().addTo(baseline);
     return baseline
-        .addAllPatches(execution.interpreter().patches().names())
         .addAllUnreadAnswers(new UnreadAnswers(program, execution, history).readable())
         .addAllTroubles(runaway || pause instanceof Pause.Aborted ? List.of(STOPPED) : List.of())
         .addAllTroubles(revivedCalls(execution, history, pause).keySet())
@@ -189,8 +179,8 @@ public final class MigrationCheck {
       }
     }
     var execution = open(history);
-    var oldPatches = question.getBaseline().getPatchesList();
-    execution.interpreter().patches().takeOver(history, patchesAfterTheEnd, oldPatches);
+    var baseline = question.getBaseline();
+    var places = execution.interpreter().patches().takeOver(history, baseline, firstUnreached);
     var journal = execution.journal();
     var premises = new Premises(execution, question.getBaseline());
     var terms = new AnswerTerms(program, execution, question);
@@ -211,10 +201,15 @@ public final class MigrationCheck {
     var withNewTerms = new ArrayList<Intent>();
     pause = runBeyond(execution, pause, _ -> withNewTerms.addAll(withNewTerms(execution)));
     var beyond = execution.drain();
-    var patches = execution.interpreter().patches().afterTheTakeover();
-    patches.ifPresent(verdict::addMemos);
-    hasAskedAPatch |= patches.isPresent();
-    var baseline = question.getBaseline();
+    // A replay that stops early disproves nothing, since it is refused or repeated.
+    var disproved = execution.isReplaying() ? Map.<Long, Integer>of() : places.disproved(execution);
+    if (!disproved.isEmpty()) {
+      firstUnreached.putAll(disproved);
+      return ++voidTrials < MAX_VOID_TRIALS
+          ? check(history)
+          : differs("Nothing shows which of the new code's patches the workflow has passed.");
+    }
+    execution.interpreter().patches().afterTheTakeover().ifPresent(verdict::addMemos);
     var revived = revivedCalls(execution, history, pause);
     baseline.getTroublesList().forEach(revived::remove);
     if (!revived.isEmpty()) {

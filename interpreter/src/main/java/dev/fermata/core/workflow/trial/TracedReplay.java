@@ -7,6 +7,7 @@ import dev.fermata.core.schema.Deadline;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
 import dev.fermata.core.schema.History;
+import dev.fermata.core.schema.MigrationBaseline;
 import dev.fermata.core.schema.journal.Event;
 import dev.fermata.core.service.IdempotencyKeys;
 import dev.fermata.core.tuple.Namespace;
@@ -109,11 +110,15 @@ public final class TracedReplay {
   }
 
   /**
-   * The same for another program than the workflow's. It gets the patches that a migration gives.
+   * The same for another program than the workflow's. A new patch is false wherever it is asked.
    */
   public static TracedReplay ofAnother(Program program, History history, int maxEntries) {
     var tracedReplay = new TracedReplay(program, history, maxEntries);
-    tracedReplay.interpreter.patches().takeOver(history, false, List.of());
+    var _ =
+        tracedReplay
+            .interpreter
+            .patches()
+            .takeOver(history, MigrationBaseline.getDefaultInstance(), Map.of());
     tracedReplay.run();
     return tracedReplay;
   }
