@@ -6,8 +6,10 @@
 
 **Cause.** The rerun made the same request for a ticket, and so got the recorded answer.
 
-**The fix.** The request includes the latest number that any match of the run has had from [3256](3256-rerun-reads-an-old-clock.md), so the rerun asks for a new ticket.
+**The fix.** A reservation that is made after any cut records the number of that cut, as in [3256](3256-rerun-reads-an-old-clock.md), and its request includes that number. So the rerun asks for a new ticket. The old one keeps the copies meanwhile.
 
-**Tests.** `FreshTimesTest.aGrantInARerunIsInForce`.
+**Tests.** `FreshTimesTest.aGrantInARerunIsInForce`, and `soIsAGrantAfterAnOperatorHasRetriedACall`.
 
-**Cost.** A reservation that follows a retried match is made again, and its time begins anew. A cut that no false match has caused, such as `fermata retry`, still keeps the old ticket unless the new run has to wait for a tuple first.
+**Cost.** Each reservation that a rerun makes again is a request to its shard, and its time begins anew. So do the timers and readings that follow it.
+
+**Wrong guesses.** The first form renewed a ticket only after a match that had turned false or had waited. `fermata retry` cuts the journal without either, and still gave a lapsed grant.

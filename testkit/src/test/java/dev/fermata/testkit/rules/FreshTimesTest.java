@@ -12,6 +12,8 @@ import dev.fermata.testkit.rules.Reruns.Offer;
 import dev.fermata.testkit.rules.Reruns.State;
 import dev.fermata.testkit.rules.Shop.Price;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,21 @@ class FreshTimesTest extends OnEachWorker {
     pass(1);
 
     assertThat(run.labels()).containsKey("fitter");
+    assertThat(start("hire").result(Boolean.class)).isFalse();
+  }
+
+  @Test
+  void soIsAGrantAfterAnOperatorHasRetriedACall() {
+    cluster.put(Reruns.FITTERS, UNIT);
+    told.answer(it -> it).failWith(503, 2);
+    var run = start("notifyAndFit");
+    pass(5);
+    Workers.pause(run);
+    pass(30);
+
+    run.retry(Shop.TELL);
+
+    assertThat(run.labels()).isEqualTo(Map.of("fitter", List.of("GRANTED")));
     assertThat(start("hire").result(Boolean.class)).isFalse();
   }
 

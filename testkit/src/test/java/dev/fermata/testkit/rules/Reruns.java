@@ -7,10 +7,13 @@ import static dev.fermata.testkit.rules.Shop.ORDERS;
 import static dev.fermata.testkit.rules.Shop.PRICE;
 import static dev.fermata.testkit.rules.Shop.QUOTE;
 import static dev.fermata.testkit.rules.Shop.STOCK;
+import static dev.fermata.testkit.rules.Shop.TELL;
 
+import dev.fermata.api.CallFailed;
 import dev.fermata.api.Channel;
 import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
+import dev.fermata.api.Retry;
 import dev.fermata.api.Workflow;
 import dev.fermata.testkit.rules.Shop.Price;
 import dev.fermata.testkit.rules.Shop.Text;
@@ -58,6 +61,17 @@ final class Reruns {
     }
     flow.call(QUOTE, new Text("fitting"));
     flow.label("fitter", "reserved");
+    flow.receive(INBOX);
+  }
+
+  @Workflow
+  static void notifyAndFit(Flow flow, Text text) {
+    try {
+      flow.call(TELL.retrying(Retry.upTo(2)), text);
+    } catch (CallFailed _) {
+      flow.label("notice", "failed");
+    }
+    flow.label("fitter", flow.reserve(FITTERS, 1, GRACE).outcome().name());
     flow.receive(INBOX);
   }
 
