@@ -23,6 +23,9 @@ public final class TicketCalls {
   /** No program can give a service this name. */
   public static final String SERVICE = "(space)";
 
+  /** The body of the yes to a ticket that was granted while all that it replaces were live. */
+  public static final ByteString TOOK_OVER = ByteString.copyFromUtf8("{\"tookOver\":true}");
+
   private static final String ADD_UP = "add-up";
   private static final String FREE = "free";
 
@@ -137,6 +140,7 @@ public final class TicketCalls {
       id.setCall(bytes(fields.get("ticket")));
     } else if (call.getEnds() == Intent.Ends.NOTHING) {
       request.setEndsWith(bytes(fields.get("endsWith")));
+      request.addAllReplaces(call.getPrepares().getReplacesList());
       request.setMillis(number(fields.getOrDefault("millis", number(0))));
       tuples.forEach(
           (tuple, count) ->

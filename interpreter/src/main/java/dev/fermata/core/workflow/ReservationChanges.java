@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts and renewals that a workflow's branches are making. Each asks for one ticket on all of
@@ -26,7 +27,8 @@ import java.util.function.Predicate;
  * rise is a further grant, so {@link Reservations} makes it. See journal/changing-reservations.md.
  *
  * <p>Invariant: a branch holds the old tickets until the new one is granted and adds up with the
- * workflow's others. So a rival finds no gap, and a refused renewal changes nothing.
+ * workflow's others. So a rival finds no gap, and a refused renewal changes nothing. A ticket that
+ * takes over from live ones adds up as those did, so nothing is asked that could refuse it.
  */
 final class ReservationChanges {
   /**
@@ -121,14 +123,7 @@ final class ReservationChanges {
     boolean isYes = answer.getKind() == Answer.Kind.VALUE;
     if (isYes && call.hasPrepares()) {
       Reservations.hold(branch, call, event, lot.id());
-      var channels = interpreter.channels();
-      var question =
-          interpreter
-              .reservations()
-              .addUp(
-                  change.channel(),
-                  picksOf(lot.committed()),
-                  it -> -channels.stagedForGood(branch, change.channel(), withAnySlack(it)));
+      var question = answer.getBody().equals(TicketCalls.TOOK_OVER) ? null : addUp(change, lot);
       if (question != null) {
         askNext(change, question);
         return;
@@ -147,6 +142,16 @@ final class ReservationChanges {
       mark(change, false);
       finish(change, lot, CONTESTED);
     }
+  }
+
+  private Intent.@Nullable Builder addUp(Change change, Lot lot) {
+    var channels = interpreter.channels();
+    return interpreter
+        .reservations()
+        .addUp(
+            change.channel(),
+            picksOf(lot.committed()),
+            it -> -channels.stagedForGood(change.branch, change.channel(), withAnySlack(it)));
   }
 
   /** What the program gets of a reservation, once this finding has been added to it. */
@@ -193,7 +198,10 @@ final class ReservationChanges {
   }
 
   private <T extends Record> Reserved<T> replace(Change change, Intent.Builder prepare) {
-    prepare.getPreparesBuilder().setLot(change.lot);
+    var terms = prepare.getPreparesBuilder().setLot(change.lot);
+    change.branch.commitActions.getConfirmsList().stream()
+        .filter(it -> it.getLot() == change.lot)
+        .forEach(it -> terms.addReplaces(it.getCall()));
     var wait = waitFor(change, prepare);
     mark(change, true);
     return interpreter.suspend(wait);

@@ -92,7 +92,7 @@ public final class Space {
       case PREPARE -> prepare(command.getPrepare());
       case SETTLE -> settle(command.getSettle(), shardTime);
       case APPLY_PUTS -> applyPuts(command.getApplyPuts(), shardTime);
-      case TICKET -> tickets.apply(command.getTicket(), shardTime);
+      case TICKET -> tickets.apply(command.getTicket(), command.getKeepsOwnCopies(), shardTime);
       case EXPIRE_TICKETS -> {
         tickets.expire(shardTime);
         yield Verdict.SETTLED;

@@ -43,8 +43,10 @@ public final class Tickets {
   /**
    * Grants, adds up or ends tickets. A repeat changes nothing, and an ended ticket is never
    * granted.
+   *
+   * @param keepsOwnCopies false only in the log of an earlier release
    */
-  Verdict apply(TicketRequest request, long time) {
+  Verdict apply(TicketRequest request, boolean keepsOwnCopies, long time) {
     var id = request.getId();
     if (request.getRowsCount() == 0) {
       end(id, time);
@@ -57,15 +59,25 @@ public final class Tickets {
     var verdict = Verdict.GRANTED;
     for (var row : request.getRowsList()) {
       long added = table.addedBy(request, row);
-      verdict = Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), added));
+      if (added > 0 || !keepsOwnCopies) {
+        verdict = Escrow.worse(verdict, roomFor(id.getChannel(), row.getTuple(), added));
+      }
     }
     if (verdict == Verdict.GRANTED && request.getAddsUp()) {
       table.addUp(request);
     } else if (verdict == Verdict.GRANTED) {
       var ticket = Ticket.newBuilder().setId(id).addAllRows(request.getRowsList());
+      ticket.setTookOver(keepsOwnCopies && takesOver(request));
       table.add(ticket.setDeadline(deadlineOf(request, time)).build());
     }
     return verdict;
+  }
+
+  private boolean takesOver(TicketRequest request) {
+    return request.getReplacesCount() > 0
+        && request.getReplacesList().stream()
+            .map(call -> table.get(request.getId().toBuilder().setCall(call).build()))
+            .allMatch(old -> old != null && old.getRowsCount() > 0);
   }
 
   /** Judges whether a workflow's takes leave the copies that others have reserved. */

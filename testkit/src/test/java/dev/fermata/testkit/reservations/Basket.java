@@ -88,6 +88,19 @@ final class Basket {
     return copies;
   }
 
+  /** Renews while a branch reserves more. Each read lets that branch get a step further. */
+  @Workflow
+  static void renewBesideABranch(Flow flow, Item reads) {
+    var held = flow.reserve(STOCK, 3, TIME);
+    var branch = flow.fork(it -> it.reserve(STOCK, 4, TIME));
+    for (int i = 0; i < reads.number(); i++) {
+      var _ = flow.tryRead(Channels.named("prices", Price.class).asStock().at("other " + i));
+    }
+    var _ = flow.renew(held, TIME);
+    var _ = branch.join();
+    flow.sleep(Duration.ofHours(1));
+  }
+
   @Workflow
   static void buy(Flow flow, Item copies) {
     flow.take(STOCK, copies.number());

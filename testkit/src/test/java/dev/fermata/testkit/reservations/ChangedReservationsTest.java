@@ -134,6 +134,41 @@ class ChangedReservationsTest {
     assertThat(rival.isRunning()).isFalse();
   }
 
+  @Test
+  void aTimelyRenewalIsGrantedThoughAnotherReservationHasRunOut() {
+    step(RESERVE, 7);
+    step(RESERVE, 3);
+    step(RENEW, 1, 1);
+    cluster.skip(ofHours(2));
+    start("hoard", 3);
+
+    assertThat(step(RENEW, 0, 99)).isEqualTo("GRANTED 7x1");
+    cluster.skip(ofHours(50));
+    assertThat(free()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RENEW", "RESIZE"})
+  void aTimelyChangeReservesNothingAgainThatHasRunOut(Verb change) {
+    step(RESERVE, 5);
+    step(RESERVE, 3);
+    step(RENEW, 1, 1);
+    cluster.skip(ofHours(2));
+    step(change, 0, 4);
+    cluster.skip(ofSeconds(5));
+
+    assertThat(free()).isEqualTo(change == RENEW ? 5 : 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aRenewalAddsUpWithWhatABranchReservesMeanwhile(int reads) {
+    start("renewBesideABranch", reads);
+    cluster.skip(ofSeconds(5));
+
+    assertThat(free()).isEqualTo(3);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void aLateRenewalMustFitBesideTheWorkflowsOtherReservations(int hoarded) {

@@ -5,6 +5,7 @@ import static dev.fermata.core.schema.Verdict.GRANTED;
 import static dev.fermata.core.schema.Verdict.RESERVED;
 import static dev.fermata.core.schema.Verdict.SETTLED;
 import static dev.fermata.core.schema.Verdict.STALE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +23,7 @@ import dev.fermata.core.tuple.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +104,44 @@ class TicketsTest {
     assertThat(reserve("ann", 6)).isEqualTo(BUSY);
     settle("restock", true);
     assertThat(reserve("ann", 6)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void copiesThatAWorkflowHasNeverWaitForAStrangersCommit() {
+    assertThat(reserve("ann", 3)).isEqualTo(GRANTED);
+    assertThat(reserve("bob", 2)).isEqualTo(GRANTED);
+    assertThat(prepare("bob", -2)).isEqualTo(GRANTED);
+
+    assertThat(reserveAgain("renewal", 3)).isEqualTo(GRANTED);
+    assertThat(reserveAgain("cut", 1)).isEqualTo(GRANTED);
+    assertThat(addUp(3)).isEqualTo(GRANTED);
+    assertThat(addUp(4)).isNotEqualTo(GRANTED);
+    assertThat(reserved()).isEqualTo(5);
+  }
+
+  @Test
+  void aCommandOfFormat11KeepsItsResult() {
+    assertThat(reserve("ann", 3)).isEqualTo(GRANTED);
+    assertThat(reserve("bob", 2)).isEqualTo(GRANTED);
+    assertThat(prepare("bob", -2)).isEqualTo(GRANTED);
+    var renewal = renewal("renewal", 3, "call");
+    var logged = SpaceCommand.newBuilder().setTicket(renewal);
+
+    assertThat(apply(logged)).isEqualTo(BUSY);
+    settle("bob", true);
+    assertThat(apply(logged)).isEqualTo(GRANTED);
+    assertThat(takesOver(renewal)).isFalse();
+  }
+
+  @Test
+  void aTicketTakesOverOnlyIfAllThatItReplacesWereLive() {
+    assertThat(reserve("ann", 3)).isEqualTo(GRANTED);
+    expireAfter(MILLIS / 2);
+    assertThat(takesOver(renewal("second", 3, "call"))).isTrue();
+    expireAfter(MILLIS / 2);
+
+    assertThat(takesOver(renewal("second", 3, "call"))).as("its repeat").isTrue();
+    assertThat(takesOver(renewal("third", 4, "call", "second"))).isFalse();
   }
 
   @Test
@@ -218,19 +258,35 @@ class TicketsTest {
 
   /** No copies make it a release. */
   private Verdict reserve(String workflow, long copies) {
-    return apply(SpaceCommand.newBuilder().setTicket(request(workflow, copies)));
+    return ask(request(workflow, copies));
   }
 
   private Verdict reserveAgain(String call, long copies) {
     var request = request("ann", copies);
     request.getIdBuilder().setCall(ByteString.copyFromUtf8(call));
-    return apply(SpaceCommand.newBuilder().setTicket(request));
+    return ask(request);
   }
 
   private Verdict addUp(long copies) {
     var request = request("ann", copies).setAddsUp(true);
     request.getIdBuilder().setCall(ByteString.copyFromUtf8("add up"));
-    return apply(SpaceCommand.newBuilder().setTicket(request));
+    return ask(request);
+  }
+
+  private Verdict ask(TicketRequest.Builder request) {
+    return apply(SpaceCommand.newBuilder().setTicket(request).setKeepsOwnCopies(true));
+  }
+
+  private static TicketRequest.Builder renewal(String call, long copies, String... replaced) {
+    var request = request("ann", copies);
+    request.getIdBuilder().setCall(ByteString.copyFromUtf8(call));
+    Stream.of(replaced).map(ByteString::copyFromUtf8).forEach(request::addReplaces);
+    return request;
+  }
+
+  private boolean takesOver(TicketRequest.Builder renewal) {
+    assertThat(ask(renewal)).isEqualTo(GRANTED);
+    return requireNonNull(space.tickets.table.get(renewal.getId())).getTookOver();
   }
 
   private static TicketRequest.Builder request(String workflow, long copies) {

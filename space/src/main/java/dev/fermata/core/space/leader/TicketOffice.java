@@ -41,9 +41,14 @@ final class TicketOffice {
   /** BUSY is answered once the holds in the way have ended, since its sender asks again. */
   void serve(TicketRequest request, Consumer<SpaceResponse> reply) {
     host.propose(
-        SpaceCommand.newBuilder().setTicket(request).build(),
+        SpaceCommand.newBuilder().setTicket(request).setKeepsOwnCopies(true).build(),
         verdict -> {
-          var response = SpaceResponse.newBuilder().setVerdict(verdict).build();
+          var ticket = request.getReplacesCount() == 0 ? null : table.get(request.getId());
+          var response =
+              SpaceResponse.newBuilder()
+                  .setVerdict(verdict)
+                  .setTookOver(ticket != null && ticket.getTookOver())
+                  .build();
           if (verdict == Verdict.BUSY) {
             var channel = Patterns.any(request.getId().getChannel());
             snapshotReader.afterHolds(channel, () -> reply.accept(response));

@@ -8,8 +8,9 @@ import dev.fermata.core.rpc.Outages;
 import dev.fermata.core.rpc.PendingRequest;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.TicketRequest;
-import dev.fermata.core.schema.Verdict;
+import dev.fermata.core.service.TicketCalls;
 import java.util.function.Consumer;
 
 /** Takes a call for a ticket to its shard, and gives the verdict as a service would. */
@@ -17,6 +18,9 @@ record TicketSender(
     Router router, Loop loop, TicketRequest request, Consumer<CallTransport.Result> then) {
   private static final CallTransport.Result YES =
       new CallTransport.Responded(200, ByteString.copyFromUtf8("{}"));
+
+  private static final CallTransport.Result TOOK_OVER =
+      new CallTransport.Responded(200, TicketCalls.TOOK_OVER);
 
   private static final CallTransport.Result NO =
       new CallTransport.Responded(423, ByteString.copyFromUtf8("Too few copies are free."));
@@ -30,11 +34,11 @@ record TicketSender(
     }
     var _ =
         ask(
-            verdict -> {
-              if (verdict == Verdict.BUSY) {
-                send();
-              } else {
-                then.accept(verdict == Verdict.GRANTED ? YES : NO);
+            response -> {
+              switch (response.getVerdict()) {
+                case BUSY -> send();
+                case GRANTED -> then.accept(response.getTookOver() ? TOOK_OVER : YES);
+                default -> then.accept(NO);
               }
             });
   }
@@ -66,9 +70,9 @@ record TicketSender(
     }
   }
 
-  private PendingRequest ask(Consumer<Verdict> answered) {
+  private PendingRequest ask(Consumer<SpaceResponse> answered) {
     var asked = SpaceRequest.newBuilder().setTicket(request);
-    return router.askSpace(shard(), asked, 0, response -> answered.accept(response.getVerdict()));
+    return router.askSpace(shard(), asked, 0, answered);
   }
 
   private int shard() {
