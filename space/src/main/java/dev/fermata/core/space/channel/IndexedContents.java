@@ -167,6 +167,11 @@ final class IndexedContents implements Contents {
     return index == null ? indexes.candidates(pattern, maxProbed) : index.byAge(pattern, ages);
   }
 
+  /** Whether it is sure to have no more tuples than that, and no more bytes beyond the first. */
+  boolean hasAtMost(int tuples, int bytes) {
+    return distinct <= tuples && (distinct - 1) * largestBytes <= bytes;
+  }
+
   boolean hasCounter(Pattern pattern) {
     return counters.of(pattern) != null;
   }

@@ -1,5 +1,6 @@
 package dev.fermata.core.space.channel;
 
+import static dev.fermata.core.port.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +40,10 @@ public final class SortedTuples {
   private static final int MAX_NAMES = 1_024;
 
   private static final int CACHES_IN_THAT_OF_CHANNELS = 8;
+
+  /** An index's fields are part of its channel's record, so larger ones get no index. */
+  public static final int MAX_FIELDS_BYTES = 256 << 10;
+
   private static final int KEYS_AT_ONCE = 16;
   private static final int MAX_BATCH = 1_024;
   private static final int BATCH_BYTES = 256 << 10;
@@ -83,20 +88,25 @@ public final class SortedTuples {
   /** Whether {@link #visit} can serve the query at the cost of what it visits. */
   public boolean canList(Query query) {
     return indexFor(query) != null
-        || (!query.getEveryKey()
-            && channels.distinct(query.getPattern().getChannel()) <= Indexes.SHORT_SCAN);
+        || (!query.getEveryKey() && isQuickToSort(query.getPattern().getChannel()));
+  }
+
+  private boolean isQuickToSort(ChannelId channel) {
+    return !(channels.contentsOf(channel) instanceof IndexedContents many)
+        || many.hasAtMost(Indexes.SHORT_SCAN, BATCH_BYTES);
   }
 
   /**
-   * Visits a superset of the matching tuples in the order of their rows. Without an index it sorts
-   * the whole channel, and cannot serve a query of every key.
+   * Visits a superset of the matching tuples in the order of their rows. The caller must have asked
+   * {@link #canList}.
    *
    * @param expected about how many the visitor will want
    */
   public void visit(Query query, RowId from, int expected, Visitor visitor) {
     var pattern = query.getPattern();
     var index = indexFor(query);
-    if (index == null && !query.getEveryKey()) {
+    if (index == null) {
+      invariant(canList(query), "%s is too large to sort without an index", pattern.getChannel());
       sortAll(pattern, from, visitor);
       return;
     }
@@ -105,7 +115,7 @@ public final class SortedTuples {
       // Fetching a tuple may write to the store, which a scan's visitor must not.
       var slice = new Slice(batch, BATCH_BYTES);
       var start = last == null ? from : justAfter(last);
-      for (var row : requireNonNull(index).rows(pattern, start, slice)) {
+      for (var row : index.rows(pattern, start, slice)) {
         var channel = pattern.getChannel().toBuilder().setKeyBytes(row.key()).build();
         if (!visitor.visit(row, channels.contentsOf(channel).find(row.name()))) {
           return;

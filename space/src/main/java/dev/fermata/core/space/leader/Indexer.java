@@ -162,6 +162,11 @@ final class Indexer {
     return buildSorted(query, false);
   }
 
+  private boolean cannotBeSorted(Pattern pattern) {
+    return Ordering.isIn(pattern)
+        && !channels.sorted.canList(Query.newBuilder().setPattern(pattern).build());
+  }
+
   /** Starts a build that keeps only its field, since it outlasts the read and its large values. */
   private void buildForRead(Pattern pattern) {
     var step = channels.lackingIndex(pattern, true);
@@ -243,6 +248,10 @@ final class Indexer {
           return;
         }
         var build = buildIndexOf(pattern);
+        if (build == null && cannotBeSorted(pattern)) {
+          finish(() -> refuse.accept(Refusal.TOO_COSTLY));
+          return;
+        }
         if (build == null && counts && !hasExtraIndexes(pattern)) {
           return;
         }
