@@ -17,6 +17,7 @@ import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.space.channel.Counters;
 import dev.fermata.core.space.channel.ExtraIndex;
+import dev.fermata.core.space.channel.SortedTuples;
 import dev.fermata.core.tuple.Labels;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
@@ -131,6 +132,10 @@ final class LimitsPage {
                       "Small tuples that one shard examines for all of a workflow's matches that have no counter",
                       Limits.MAX_SCAN_COST,
                       TOO_COSTLY),
+                  bytes(
+                      "The description of the types that a `readFirst` sorts by and tests for equality, with the names of an enum's constants",
+                      SortedTuples.MAX_FIELDS_BYTES,
+                      TOO_COSTLY),
                   count(
                       "A workflow's counters on one channel",
                       Counters.MAX_COUNTERS / 2,
@@ -190,6 +195,8 @@ final class LimitsPage {
               "`/openapi.yaml` describes each request.",
               List.of(
                   bytes("A request's JSON body", Limits.MAX_BODY_BYTES, REFUSED),
+                  bytes(
+                      "That of a read, together with its `after`", Limits.MAX_READ_BYTES, REFUSED),
                   bytes("A workflow's id", Limits.MAX_ID_BYTES, REFUSED),
                   count("Labels in a filter or a condition", Labels.MAX_WANTED, REFUSED),
                   count(

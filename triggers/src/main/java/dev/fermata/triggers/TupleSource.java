@@ -5,6 +5,7 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.tuple.ChannelUse;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.Namespace;
@@ -30,7 +31,7 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
     }
     return new TupleSource(
         spec.has("namespace") ? Namespace.named(spec.text("namespace")) : null,
-        Patterns.ofMatch(channel, spec.object("match").json()),
+        ClientQueries.comparingTimes(Patterns.ofMatch(channel, spec.object("match").json())),
         !spec.has("key"));
   }
 

@@ -1,13 +1,19 @@
 package dev.fermata.core.tuple;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Pattern;
+import dev.fermata.core.schema.PatternOrBuilder;
+import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Sort;
+import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +29,16 @@ public final class ClientQueries {
   private static final Set<String> FOREIGN_TESTS = Set.of("gt", "gte", "lt", "lte");
 
   private static final int MAX_FIELD_CHARS = 1_024;
+  private static final ByteString QUOTE = ByteString.copyFromUtf8("\"");
+  private static final Range.Order ORDER = Range.Order.UNTYPED_IN_UTC;
+  private static final int FORMAT_OF_ORDER = 12;
 
   private ClientQueries() {}
 
-  /** A query with a range and no order gets that of the range's field, which an index can serve. */
+  /**
+   * A query with a range and no order gets that of the range's field, which an index can serve. So
+   * does one that matches nothing but times.
+   */
   public static Pattern pattern(
       ChannelId channel, @Nullable Json match, @Nullable Json where, @Nullable String order) {
     var pattern = (match == null ? Patterns.any(channel) : matching(channel, match)).toBuilder();
@@ -38,19 +50,85 @@ public final class ClientQueries {
       throw new IllegalArgumentException(
           "A query may have " + Limits.MAX_MATCH_FIELDS + " conditions at most.");
     }
+    var timed = comparingTimes(pattern.build()).toBuilder();
     if (order != null) {
       boolean descends = order.startsWith("-");
-      pattern.addConditions(sort(path(order.substring(descends ? 1 : 0)), descends));
+      timed.addConditions(sort(path(order.substring(descends ? 1 : 0)), descends));
     } else {
-      var range = pattern.getConditionsList().stream().filter(Condition::hasRange).findFirst();
-      range.ifPresent(it -> pattern.addConditions(sort(it.getPathList(), false)));
+      firstRangeOf(pattern)
+          .or(() -> firstRangeOf(timed).filter(_ -> !hasEquality(timed)))
+          .map(it -> sort(it.getPathList(), it.getRange().getOrder(), false))
+          .ifPresent(timed::addConditions);
     }
-    return pattern.build();
+    return timed.build();
+  }
+
+  /** Lets each equality with a time match that time in any spelling, as a range does. */
+  public static Pattern comparingTimes(Pattern written) {
+    Pattern.Builder timed = null;
+    for (int i = 0; i < written.getConditionsCount(); i++) {
+      var condition = written.getConditions(i);
+      var range =
+          condition.getEqual().startsWith(QUOTE) && !condition.hasOutline()
+              ? Times.spellingsOf(Json.parse(condition.getEqual()))
+              : null;
+      if (range != null) {
+        timed = timed == null ? written.toBuilder() : timed;
+        timed.getConditionsBuilder(i).setRange(range);
+      }
+    }
+    return timed == null ? written : timed.build();
+  }
+
+  /** Whether all nodes know the order of clients' queries. Until then they get the earlier one. */
+  public static boolean isOrderOn(View view) {
+    return Formats.isOn(FORMAT_OF_ORDER, view);
+  }
+
+  /** Whether some node may have seen it switched on already. */
+  public static boolean mayOrderBeOn(View view) {
+    return view.getRequiredFormat() >= FORMAT_OF_ORDER;
+  }
+
+  /** The same query for nodes of format 11. */
+  public static Query inEarlierOrder(Query query) {
+    if (!Ordering.isIn(query.getPattern())) {
+      return query;
+    }
+    var earlier = query.toBuilder();
+    earlier.getPatternBuilder().clearConditions();
+    query
+        .getPattern()
+        .getConditionsList()
+        .forEach(it -> earlier.getPatternBuilder().addConditions(inEarlierOrder(it)));
+    return earlier.build();
+  }
+
+  public static Condition inEarlierOrder(Condition condition) {
+    var earlier = condition.toBuilder();
+    if (condition.getRange().getOrder() == ORDER) {
+      earlier.getRangeBuilder().setOrder(Range.Order.UNTYPED);
+    } else if (condition.getSort().getOrder() == ORDER) {
+      earlier.getSortBuilder().setOrder(Range.Order.UNTYPED);
+    }
+    return earlier.build();
+  }
+
+  private static Optional<Condition> firstRangeOf(PatternOrBuilder pattern) {
+    return pattern.getConditionsList().stream().filter(Condition::hasRange).findFirst();
+  }
+
+  private static boolean hasEquality(PatternOrBuilder pattern) {
+    return pattern.getConditionsList().stream().anyMatch(Condition::hasEqual);
   }
 
   /** The order of a field whose type is not known. */
   public static Condition sort(List<String> path, boolean descends) {
-    var sort = Sort.newBuilder().setOrder(Range.Order.UNTYPED).setDescending(descends);
+    return sort(path, ORDER, descends);
+  }
+
+  private static Condition sort(List<String> path, Range.Order order, boolean descends) {
+    var sort = Sort.newBuilder().setOrder(order).setDescending(descends);
     return Condition.newBuilder().addAllPath(path).setSort(sort).build();
   }
 
@@ -116,7 +194,7 @@ public final class ClientQueries {
   }
 
   private static Range.Builder range(String test, Json bound) {
-    var range = Range.newBuilder().setOrder(Range.Order.UNTYPED);
+    var range = Range.newBuilder().setOrder(ORDER);
     return test.equals("atLeast") || test.equals("above")
         ? range.setLow(bound.canonical()).setLowExcluded(test.equals("above"))
         : range.setHigh(bound.canonical()).setHighExcluded(test.equals("below"));

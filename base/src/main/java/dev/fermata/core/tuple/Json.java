@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,19 +55,6 @@ public sealed interface Json {
   /** Reads exactly one value from UTF-8, or throws {@link Malformed}. */
   static Json parse(ByteString text) {
     return JsonText.of(text).tree(JsonText.ROOT);
-  }
-
-  /** Reads these fields of a stored tuple, and builds nothing for the others. */
-  static Json parseOnly(ByteString tuple, List<String> names) {
-    var json = JsonScanner.scanUntil(tuple, names);
-    var fields = new TreeMap<String, Json>();
-    for (var name : names) {
-      int value = json.field(JsonText.ROOT, name);
-      if (value != JsonText.ABSENT) {
-        fields.put(name, json.tree(value));
-      }
-    }
-    return new Fields(fields);
   }
 
   /** The canonical form of any JSON text, or throws {@link Malformed}. */

@@ -47,6 +47,9 @@ public final class Limits {
   /** One JSON request of a client, and one answer of a service, in a response or posted later. */
   public static final int MAX_BODY_BYTES = 1 << 20;
 
+  /** Beside its queries, a read brings a cursor that may hold a tuple's whole value in Base64. */
+  public static final int MAX_READ_BYTES = 3 * MAX_BODY_BYTES;
+
   /**
    * The most that the counts of one request may cost, in fetches of a small tuple. That is about
    * 0.2 s.

@@ -34,7 +34,9 @@ public final class Ordering {
   private static final int TEXT = 4;
   private static final int FALSE = 5;
   private static final int TRUE = 6;
-  private static final ByteString NO_VALUE = one(0xff);
+
+  /** What a tuple without a value is sorted by. It comes after all values. */
+  public static final ByteString NO_VALUE = one(0xff);
 
   private final Condition sort;
 
@@ -89,10 +91,7 @@ public final class Ordering {
   }
 
   public RowId rowOf(ByteString key, ByteString tuple) {
-    var json =
-        sort.getPathCount() == 0
-            ? Json.parse(tuple)
-            : Json.parseOnly(tuple, List.of(sort.getPath(0)));
+    var json = new Projection().with(sort.getPathList()).of(tuple);
     return new RowId(valueIn(json), key, TupleName.ofTuple(tuple));
   }
 

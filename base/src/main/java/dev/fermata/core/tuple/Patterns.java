@@ -12,7 +12,6 @@ import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -84,15 +83,9 @@ public final class Patterns {
       return _ -> true;
     }
     var conditions = conditions(pattern);
-    var names = new HashSet<String>();
-    for (var condition : pattern.getConditionsList()) {
-      if (condition.getPathCount() == 0) {
-        return tuple -> conditions.test(tuple, Json.parse(tuple));
-      }
-      names.add(condition.getPath(0));
-    }
-    var distinct = List.copyOf(names);
-    return tuple -> conditions.test(tuple, Json.parseOnly(tuple, distinct));
+    var fields = new Projection();
+    pattern.getConditionsList().forEach(condition -> fields.with(condition.getPathList()));
+    return tuple -> conditions.test(tuple, fields.of(tuple));
   }
 
   /** Throws an {@link IllegalArgumentException} if a condition is malformed. */

@@ -1,6 +1,9 @@
 package dev.fermata.core.tuple;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.fermata.core.schema.Outline;
+import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Range.Order;
 import dev.fermata.values.ScalarTypes;
 import java.math.BigDecimal;
@@ -19,6 +22,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,16 @@ public final class Times {
 
   private static final Pattern WITH_OFFSET =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]{5,18}(Z|[+-][\\d:]{5,8})(\\[[^\\]]{1,64}])?");
+  private static final Pattern IN_UTC =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,9})?Z");
+  private static final Pattern DATE_OR_TIME =
+      Pattern.compile(
+          "(?<date>([+-]\\d{0,6})?\\d{4}-\\d\\d-\\d\\d)"
+              + "(T(?<hour>\\d\\d)(?<rest>:[\\d:.]{2,15})?"
+              + "((?<offset>Z|[+-][\\d:]{5,8})(\\[[^\\]]{1,64}])?)?)?");
+  private static final String MIDNIGHT = "T00:00:00.000000000Z";
+  private static final Instant FIRST_PLAIN = Instant.parse("0000-01-01T00:00:00Z");
+  private static final Instant LAST_PLAIN = Instant.parse("9999-12-31T23:59:59.999999999Z");
   private static final DateTimeFormatter SORTABLE =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS'Z'", Locale.ROOT);
   private static final int TO_SECONDS = "2027-01-05T12:00:00".length();
@@ -44,6 +58,8 @@ public final class Times {
   public static @Nullable Json sortKey(Json value, Order order) {
     if (order == Order.NATURAL) {
       return value;
+    } else if (order == Order.UNTYPED_IN_UTC) {
+      return value instanceof Json.Text(var text) ? new Json.Text(sortable(text)) : value;
     } else if (order == Order.UNTYPED) {
       return value instanceof Json.Text(var text) ? new Json.Text(inUtc(text)) : value;
     }
@@ -80,8 +96,70 @@ public final class Times {
   }
 
   /**
-   * Gives a time with an offset the one spelling that sorts as times do, and leaves any other text
-   * as it is. A date therefore comes before all times of its day in UTC.
+   * The range of all spellings of this value, or null unless it is a date with a time of day. Equal
+   * times give equal ranges.
+   */
+  static @Nullable Range spellingsOf(Json value) {
+    var parts = value instanceof Json.Text(var text) ? DATE_OR_TIME.matcher(text) : null;
+    var time = parts != null && parts.matches() ? instantOf(parts) : null;
+    if (parts == null || time == null || parts.group("rest") == null) {
+      return null;
+    }
+    boolean isLocal = parts.group("offset") == null;
+    var order = isLocal ? Order.DATE_TIME : Order.INSTANT;
+    if (sortKey(value, order) == null) {
+      return null;
+    }
+    var spelling = isLocal ? time.atOffset(ZoneOffset.UTC).toLocalDateTime() : time;
+    var bound = new Json.Text(spelling.toString()).canonical();
+    return Range.newBuilder().setLow(bound).setHigh(bound).setOrder(order).build();
+  }
+
+  /**
+   * Gives a date or a time the one spelling that sorts as its instant does, and leaves any other
+   * text as it is. Midnight is spelled as its date, so a date keeps its place among other texts.
+   * Years with a sign go under a day before the year 0, or after the year 9999.
+   */
+  private static String sortable(String text) {
+    if (IN_UTC.matcher(text).matches()) {
+      return withoutMidnight(inUtc(text)); // The usual form needs no parsing.
+    }
+    var parts = DATE_OR_TIME.matcher(text);
+    var time = parts.matches() ? instantOf(parts) : null;
+    if (time == null) {
+      return text;
+    } else if (time.isBefore(FIRST_PLAIN) || time.isAfter(LAST_PLAIN)) {
+      return String.format(
+          Locale.ROOT,
+          "%sT%017d.%09d",
+          time.isBefore(FIRST_PLAIN) ? "0000-00-00" : "9999-12-32",
+          time.getEpochSecond() - Instant.MIN.getEpochSecond(),
+          time.getNano());
+    }
+    return withoutMidnight(SORTABLE.format(time.atOffset(ZoneOffset.UTC)));
+  }
+
+  private static String withoutMidnight(String time) {
+    return time.endsWith(MIDNIGHT) ? time.substring(0, time.length() - MIDNIGHT.length()) : time;
+  }
+
+  /** What the text leaves out is zero, or UTC. Returns null if there is no such day or time. */
+  private static @Nullable Instant instantOf(Matcher parts) {
+    try {
+      return instant(
+          parts.group("date")
+              + "T"
+              + requireNonNullElse(parts.group("hour"), "00")
+              + requireNonNullElse(parts.group("rest"), ":00:00")
+              + requireNonNullElse(parts.group("offset"), "Z"));
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Writes a time with an offset in UTC with nine decimals, if its year has four digits, and leaves
+   * any other text as it is. Indexes of format 11 hold this, so it must never change.
    */
   private static String inUtc(String text) {
     if (!WITH_OFFSET.matcher(text).matches()) {
@@ -129,7 +207,8 @@ public final class Times {
       }
       case YEAR_MONTH ->
           BigDecimal.valueOf(YearMonth.parse(text).getLong(ChronoField.PROLEPTIC_MONTH));
-      case NATURAL, UNTYPED, UNRECOGNIZED -> throw new IllegalArgumentException("an unknown order");
+      case NATURAL, UNTYPED, UNTYPED_IN_UTC, UNRECOGNIZED ->
+          throw new IllegalArgumentException("an unknown order");
     };
   }
 

@@ -113,6 +113,33 @@ class OrderedReadsIT {
   }
 
   @Test
+  void aCursorMayHoldTheLongestValue() {
+    var notes = Channels.named("ordered-notes", Order.class).at("");
+    for (int n = 0; n < 3; n++) {
+      var note = new Order(n, NOON, "x".repeat(1_000_000) + n);
+      client.transact("ordered-note-" + n, new Transaction().put(notes, note, 1));
+    }
+    var query = Query.of(notes).descending("ref");
+    var first = client.read(query, 1, null);
+
+    assertThat(numbers(first.tuples(Order.class))).containsExactly(2);
+    assertThat(numbers(client.read(query, 1, first.next()).tuples(Order.class))).containsExactly(1);
+  }
+
+  @Test
+  void aTransactionMatchesATimeAsAReadDoes() {
+    var slots = Channels.named("ordered-slots", Order.class).at("");
+    client.transact("ordered-slot", new Transaction().put(slots, new Order(1, NOON, ""), 1));
+    var slot =
+        """
+        {"channel": "ordered-slots", "key": "", "match": {"placed": "2027-01-05T12:00:00.000Z"}}""";
+
+    rig.http.put("/v1/transactions/ordered-take", "{\"take\": [" + slot + "]}");
+
+    assertThat(client.read(Query.of(slots)).count(0)).isZero();
+  }
+
+  @Test
   void theCommandShowsOnePage() {
     var shown =
         Cli.fermata(

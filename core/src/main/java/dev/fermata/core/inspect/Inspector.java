@@ -19,6 +19,7 @@ import dev.fermata.core.schema.ListCalls;
 import dev.fermata.core.schema.ListTickets;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.TicketPage;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -65,7 +66,8 @@ public final class Inspector {
       return;
     }
     long deadline = loop.millis() + loop.timings().request().timeoutMillis;
-    list(browse, coverage, shareOf(browse.getLimit()), deadline, then);
+    var ordered = browse.toBuilder().setInUtc(ClientQueries.isOrderOn(router.view())).build();
+    list(ordered, coverage, shareOf(browse.getLimit()), deadline, then);
   }
 
   /**

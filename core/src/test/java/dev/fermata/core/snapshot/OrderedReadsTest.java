@@ -23,15 +23,23 @@ import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,12 +62,21 @@ class OrderedReadsTest {
           "9007199254740992",
           "9007199254740993",
           "''",
+          "'-1000000000-01-01T00:00:00Z'",
+          "'-0001-12-31'",
+          "'0000-01-01T00:00:00Z'",
           "'2027-01-05'",
           "'2027-01-05T12:30:00+01:00'",
           "'2027-01-05T12:00:00Z'",
           "'2027-01-05T12:00:00.500Z'",
           "'2027-01-05T07:01-05:00[America/New_York]'",
           "'2027-01-06'",
+          "'9999-12-31T23:59:59.999999999Z'",
+          "'9999-12-31T23:00:00-02:00'",
+          "'+10000-01-02T00:00'",
+          "'+999999999-12-31'",
+          "'+999999999-12-31T23:59:59.999999999-18:00'",
+          "'+1000000000-12-31T23:59:59.999999999Z'",
           "'a'",
           "'a\\u0000'",
           "'" + "a".repeat(300) + "b'",
@@ -90,12 +107,141 @@ class OrderedReadsTest {
           .startsWith(expected.reversed().toArray(ByteString[]::new));
       var day = "{'v':{'atLeast':'2027-01-05T12:00:00Z','below':'2027-01-06'}}";
       assertThat(readAll(rig, query("t/k", null, day, "-v"), 2).stream().map(Row::getTuple))
-          .containsExactlyElementsOf(expected.subList(15, 18).reversed());
+          .containsExactlyElementsOf(expected.subList(18, 21).reversed());
       assertThat(readAll(rig, query("t/k", null, "{'v':{'above':9007199254740992}}", null), 2))
           .map(Row::getTuple)
           .containsExactly(expected.get(11));
       rig.loop.runFor(1_000);
     }
+  }
+
+  /** The model is {@link Instant}'s own order, and each time is written in a random way. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void ordersAndRangesAgreeWithTheTimesInAnySpelling(long seed) {
+    var random = new Random(seed);
+    var rig = new SpaceHarness(seed, 2, Messages.slicesOf(16));
+    var times = IntStream.range(0, 80).mapToObj(_ -> randomTime(random)).toList();
+    var tuple = "{'n':%d,'t':'%s'}";
+    rig.commitNow(
+        IntStream.range(0, times.size())
+            .mapToObj(
+                n -> Messages.delta("t/k", tuple.formatted(n, spell(times.get(n), random)), 1))
+            .toList());
+    Map<String, IntPredicate> tests = new TreeMap<>();
+    tests.putAll(Map.of("atLeast", c -> c >= 0, "above", c -> c > 0));
+    tests.putAll(Map.of("atMost", c -> c <= 0, "below", c -> c < 0));
+
+    for (int i = 0; i < 10; i++) {
+      var bound = randomTime(random);
+      tests.forEach(
+          (test, holds) -> {
+            var where = "{'t':{'%s':'%s'}}".formatted(test, spell(bound, random));
+            boolean descends = random.nextBoolean();
+            var query =
+                query(random.nextBoolean() ? "t" : "t/k", null, where, descends ? "-t" : "t");
+            var wanted = times.stream().filter(it -> holds.test(it.compareTo(bound))).sorted();
+            assertThat(readAll(rig, query, 7))
+                .as(where)
+                .map(row -> times.get(numberAt(row, List.of("n")).intValue()))
+                .isEqualTo(descends ? wanted.toList().reversed() : wanted.toList());
+          });
+    }
+  }
+
+  @Test
+  void aDateKeepsItsPlaceAmongTextsThatAreNoTimes() {
+    var rig = new SpaceHarness(1, 1);
+    rig.commitNow(List.of(Messages.delta("t/k", "{'v':'2027-01-05-001'}", 1)));
+
+    assertThat(readAll(rig, query("t/k", null, "{'v':{'atLeast':'2027-01-05'}}", null), 9))
+        .hasSize(1);
+    assertThat(readAll(rig, query("t/k", null, "{'v':{'atMost':'2027-01-05'}}", null), 9))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-05T10:00:00.000Z, 4",
+    "2027-01-05T12:00+02:00, 4",
+    "2027-01-05T10:00:00.000, 2",
+    "2027-01-05T10:00:00.001Z, 0",
+    "2027-01-05T25:00:00Z, 1"
+  })
+  void aMatchOnATimeFindsAllItsSpellings(String time, int rows) {
+    var rig = filled(n -> "k" + n % 3);
+    rig.commitNow(
+        Stream.of(
+                "10:00:00Z",
+                "10:00Z",
+                "11:00:00+01:00[Europe/Paris]",
+                "10:00:00+00:00",
+                "10:00",
+                "10:00:00",
+                "25:00:00Z")
+            .map(it -> Messages.delta("t/k0", "{'at':'2027-01-05T" + it + "'}", 1))
+            .toList());
+
+    for (var channel : List.of("t", "t/k0", "t", "t/k0")) {
+      assertThat(readAll(rig, query(channel, "{'at':'" + time + "'}", null, null), 3))
+          .hasSize(rows);
+      assertThat(readAll(rig, query(channel, null, "{'at':{'equal':'" + time + "'}}", null), 3))
+          .hasSize(rows);
+      rig.loop.runFor(5_000);
+    }
+  }
+
+  @Test
+  void anUpgradeEndsOpenReadsInTheOldOrderAndRebuildsTheIndex() {
+    var rig = new SpaceHarness(1, 1);
+    var upgraded = rig.router.view();
+    rig.router.see(upgraded.toBuilder().setVersion(2).setFormat(11).setRequiredFormat(11).build());
+    var endless = Messages.delta("t/k", "{'v':'" + Instant.MAX + "'}", 1);
+    var puts = new ArrayList<>(List.of(endless));
+    for (int day = 0; day < 40; day++) {
+      puts.add(Messages.delta("t/k", "{'v':'" + Instant.ofEpochSecond(day * 86_400L) + "'}", 1));
+    }
+    rig.commitNow(puts);
+    var query = query("t/k", null, null, "v");
+    var first = read(rig, query, 30, null);
+    rig.loop.runFor(1_000);
+    assertThat(first.results().getFirst().getFirst().getTuple()).isEqualTo(endless.getTuple());
+    assertThat(rig.hasSortedIndex(0, ClientQueries.inEarlierOrder(query))).isTrue();
+
+    rig.router.see(upgraded.toBuilder().setVersion(3).build());
+
+    assertThat(read(rig, query, 30, first.next()).results().getFirst()).hasSize(11);
+    for (int round = 0; round < 2; round++) {
+      assertThat(readAll(rig, query, 7))
+          .hasSize(41)
+          .last()
+          .returns(endless.getTuple(), Row::getTuple);
+      rig.loop.runFor(1_000);
+    }
+    assertThat(rig.hasSortedIndex(0, query)).isTrue();
+    assertThat(rig.hasSortedIndex(0, ClientQueries.inEarlierOrder(query))).isFalse();
+  }
+
+  private static Instant randomTime(Random random) {
+    var years = List.of(-999_999, -1, 0, 2027, 2027, 2027, 9_999, 10_000, 999_999_998);
+    var nanos = List.of(0L, 0L, 0L, 1L, -1L, 500_000_000L, 3_600_000_000_000L, 60_000_000_000L);
+    return LocalDate.of(years.get(random.nextInt(years.size())), 1, 1 + random.nextInt(2))
+        .atStartOfDay()
+        .plusNanos(nanos.get(random.nextInt(nanos.size())))
+        .toInstant(ZoneOffset.UTC);
+  }
+
+  private static String spell(Instant time, Random random) {
+    var local = time.atOffset(ZoneOffset.UTC).toLocalDateTime();
+    return switch (random.nextInt(5)) {
+      case 0 -> time.toString();
+      case 1 -> time.atOffset(ZoneOffset.ofHours(random.nextInt(37) - 18)).toString();
+      case 2 -> time.atZone(ZoneId.of("Asia/Kolkata")).toString();
+      default ->
+          local.toLocalTime().equals(LocalTime.MIDNIGHT) && random.nextBoolean()
+              ? local.toLocalDate().toString()
+              : local.toString();
+    };
   }
 
   static LongStream seeds() {

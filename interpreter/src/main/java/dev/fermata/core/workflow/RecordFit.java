@@ -12,6 +12,7 @@ import dev.fermata.core.workflow.binding.Decoder;
 import dev.fermata.core.workflow.binding.Encoder;
 import dev.fermata.core.workflow.binding.TypeMismatch;
 import dev.fermata.core.workflow.matching.Fit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +58,25 @@ public record RecordFit(Wait.Matching matching, MalformedTuples malformed, ByteS
     return new Filter(coarse.build(), tuple -> matches.test(asRead.apply(tuple)), asRead);
   }
 
+  @Override
+  public Predicate<ByteString> declaresOrderOf(int want) {
+    var pattern = matching.wants().get(want).pattern();
+    var guards = Patterns.any(pattern.getChannel()).toBuilder();
+    if (Ordering.isIn(pattern)) {
+      var channel = matching.asked().get(want).pattern().channel();
+      guards.addAllConditions(Conditions.declaring(channel, sortedComponentOf(pattern)));
+    }
+    return Patterns.matcher(guards.build());
+  }
+
+  private static String sortedComponentOf(dev.fermata.core.schema.Pattern ordered) {
+    return ordered.getConditionsList().getLast().getSort().getComponent();
+  }
+
   private static boolean mayChangeTheOrder(
       Channel<?> channel, dev.fermata.core.schema.Pattern pattern) {
     return Ordering.isIn(pattern)
-        && Constructors.mayChange(
-            channel.type(), pattern.getConditionsList().getLast().getSort().getComponent());
+        && Constructors.mayChange(channel.type(), sortedComponentOf(pattern));
   }
 
   /** The JSON of what the program reads. A tuple that it cannot read or write stays as it is. */

@@ -10,6 +10,7 @@ import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.TakeOutline;
 import dev.fermata.core.tuple.ChannelUse;
 import dev.fermata.core.tuple.ChannelUse.Right;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
 import dev.fermata.core.tuple.Limits;
@@ -183,11 +184,13 @@ record Transaction(List<Want> absent, List<Want> takes, List<Delta> puts) {
 
   /**
    * Tuples that differ only in a number's scale are stored apart, but a read shows them as one. So
-   * a client's {@code exactly} compares by value.
+   * a client's {@code exactly} compares by value, and so does a {@code match} on a time.
    */
   private static Want byValue(Want want) {
-    var tuple =
-        Patterns.isExact(want.pattern()) ? Json.parse(want.pattern().getExact()) : ANY_TUPLE;
+    if (!Patterns.isExact(want.pattern())) {
+      return want.translated(ClientQueries.comparingTimes(want.pattern()));
+    }
+    var tuple = Json.parse(want.pattern().getExact());
     if (!Conditions.hasNumber(tuple)) {
       return want;
     }

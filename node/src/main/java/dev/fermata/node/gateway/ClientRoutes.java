@@ -18,6 +18,7 @@ import dev.fermata.core.schema.Stamp;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.snapshot.Snapshots;
 import dev.fermata.core.tuple.ClientQueries;
+import dev.fermata.core.tuple.Limits;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.view.Stamps;
 import io.netty.util.AsciiString;
@@ -42,7 +43,8 @@ final class ClientRoutes {
     }
   }
 
-  private record ReadForm(List<Query> queries, int limit, @Nullable String after) {
+  private record ReadForm(
+      List<Query> queries, int limit, @Nullable String after, int bytesBesideCursor) {
     static ReadForm of(Tenant tenant, ByteString body) {
       var form = JsonBody.ofBody(body, List.of("queries", "limit", "after", "at"));
       var queries =
@@ -53,7 +55,9 @@ final class ClientRoutes {
           form.has("at") && !form.has("after")
               ? Snapshots.firstPageAt(SerialOrder.parse(form.text("at")), queries)
               : form.optionalText("after");
-      return new ReadForm(queries, form.count("limit", DEFAULT_ROWS, Snapshots.MAX_ROWS), after);
+      int limit = form.count("limit", DEFAULT_ROWS, Snapshots.MAX_ROWS);
+      int cursorBytes = after != null && form.has("after") ? after.length() : 0;
+      return new ReadForm(queries, limit, after, body.size() - cursorBytes);
     }
   }
 
@@ -71,7 +75,7 @@ final class ClientRoutes {
         new Route(NAMESPACE, READ, GET, "/v1/workflows/{id}", this::status),
         new Route(NAMESPACE, SUBMIT, DELETE, "/v1/workflows/{id}", this::cancel),
         new Route(NAMESPACE, SUBMIT, PUT, "/v1/transactions/{id}", this::transact),
-        new Route(NAMESPACE, READ, POST, "/v1/reads", this::read),
+        new Route(NAMESPACE, READ, POST, "/v1/reads", Limits.MAX_READ_BYTES, this::read),
         new Route(NAMESPACE, READ, GET, "/v1/changes", this::changes),
         new Route(NAMESPACE, READ, GET, "/v1/placement", this::placement));
   }
@@ -131,7 +135,15 @@ final class ClientRoutes {
   private void read(Exchange exchange) {
     var tenant = exchange.tenant();
     bodies.parse(
-        exchange, body -> ReadForm.of(tenant, body), form -> read(exchange, form, form.limit()));
+        exchange,
+        body -> ReadForm.of(tenant, body),
+        form -> {
+          if (form.bytesBesideCursor() > Route.MAX_JSON_BYTES) {
+            exchange.refuse(new Problem(413, "The body may have 1 MiB at most, beside 'after'."));
+          } else {
+            read(exchange, form, form.limit());
+          }
+        });
   }
 
   private void read(Exchange exchange, ReadForm form, int limit) {

@@ -27,6 +27,10 @@ final class Cursors {
     return ReadCursor.newBuilder().setPosition(position).build();
   }
 
+  static boolean isOfAFirstPage(ReadCursor cursor) {
+    return cursor.equals(firstPageAt(cursor.getPosition()));
+  }
+
   static String text(ReadCursor cursor, List<Query> queries) {
     var body = cursor.toByteArray();
     var sealed = ByteBuffer.allocate(Integer.BYTES + body.length).putInt(checksum(body, queries));
@@ -38,8 +42,7 @@ final class Cursors {
       var sealed = Base64.getUrlDecoder().decode(text);
       var cursor = ReadCursor.parseFrom(Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length));
       boolean inRange =
-          cursor.equals(firstPageAt(cursor.getPosition()))
-              || (cursor.getQuery() >= 0 && cursor.getQuery() < queries.size());
+          isOfAFirstPage(cursor) || (cursor.getQuery() >= 0 && cursor.getQuery() < queries.size());
       return inRange && text(cursor, queries).equals(text) ? cursor : null;
     } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
       return null;

@@ -137,7 +137,7 @@ final class PageRead {
                 "That snapshot is another cluster's, perhaps from before a restore. Leave out"
                     + " \"after\" and \"at\" to start a new one.";
             finish(new Outcome.Refused<>(Outcome.Why.GONE, why));
-          } else if (cursor.equals(Cursors.firstPageAt(cursor.getPosition()))) {
+          } else if (Cursors.isOfAFirstPage(cursor)) {
             startAt(cursor.getPosition(), now);
           } else if (isPossible(cursor, now)) {
             isLaterPage = true;

@@ -16,6 +16,7 @@ import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.SpaceRequest;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
 import java.util.Objects;
@@ -172,11 +173,20 @@ public final class Snapshots {
   /** Reads at most {@code limit} rows: of a new snapshot, or of the one that gave {@code after}. */
   public void read(
       Namespace reader,
-      List<Query> queries,
+      List<Query> asked,
       int limit,
       @Nullable String after,
       Consumer<Outcome<Reading>> then) {
-    var cursor = after == null ? null : Cursors.parse(after, queries);
+    var queries = asked;
+    var cursor = after == null ? null : Cursors.parse(after, asked);
+    boolean begins = after == null || (cursor != null && Cursors.isOfAFirstPage(cursor));
+    // A read ends in the order in which it has begun, even if an upgrade is finished meanwhile.
+    if (begins
+        ? !ClientQueries.isOrderOn(router.view())
+        : cursor == null || !ClientQueries.mayOrderBeOn(router.view())) {
+      queries = asked.stream().map(ClientQueries::inEarlierOrder).toList();
+      cursor = after == null || begins ? cursor : Cursors.parse(after, queries);
+    }
     if (limit < 1 || limit > MAX_ROWS) {
       refuse("The limit must be from 1 to " + MAX_ROWS + ", but is " + limit + ".", then);
     } else if (after != null && cursor == null) {

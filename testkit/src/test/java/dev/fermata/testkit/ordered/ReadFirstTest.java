@@ -160,6 +160,15 @@ class ReadFirstTest {
         .containsExactly(5, 3, 4, 0, 2, 1);
   }
 
+  @Test
+  void aLabelWithoutAnEndComesLast() {
+    var dues = List.of(Instant.MAX, NOON, Instant.MIN);
+    dues.forEach(
+        due -> cluster.start("" + dues.indexOf(due), "waits", "{\"due\": \"" + due + "\"}"));
+
+    assertThat(cluster.labelled("clerk", "dana", "due")).containsExactly("2", "1", "0");
+  }
+
   private Run start(String type, String field, boolean descends, int limit) {
     var run = cluster.start(type, new Ask(field, descends, limit));
     cluster.skip(ofMinutes(1).dividedBy(2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.admission.Budgets;
 import dev.fermata.core.admission.LaneScheduler;
 import dev.fermata.core.feed.ChangeFeed;
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.port.Monitor;
 import dev.fermata.core.port.Network;
 import dev.fermata.core.rpc.Groups;
@@ -158,7 +159,8 @@ public final class SpaceHarness {
         new Router(Owner.newBuilder().setNode("n1").build(), Lanes.ONE, 0, loop, new NoPeers());
     scheduler = new LaneScheduler(0, loop, budgets, Monitor.NONE);
     snapshots = new Snapshots(router, loop, scheduler, Party.CLIENTS, this::nextPosition);
-    var view = View.newBuilder().setVersion(1);
+    var view =
+        View.newBuilder().setVersion(1).setFormat(Formats.NEWEST).setRequiredFormat(Formats.NEWEST);
     for (int group = 0; group <= shards; group++) {
       view.addGroupsBuilder().addReplicas("n1");
     }

@@ -17,8 +17,6 @@ import java.util.regex.Pattern;
 final class LabelOrder {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
   private static final Pattern PLACE = Pattern.compile("[0-9a-f]+\\.");
-  private static final Ordering ASCENDING = new Ordering(ClientQueries.sort(List.of(), false));
-  private static final Ordering DESCENDING = new Ordering(ClientQueries.sort(List.of(), true));
 
   private LabelOrder() {}
 
@@ -28,7 +26,8 @@ final class LabelOrder {
 
   /** A text that sorts as a workflow with these labels does. Its id must follow. */
   static String placeOf(List<Label> labels, Browse browse) {
-    var ordering = browse.getDescending() ? DESCENDING : ASCENDING;
+    var sort = ClientQueries.sort(List.of(), browse.getDescending());
+    var ordering = new Ordering(browse.getInUtc() ? sort : ClientQueries.inEarlierOrder(sort));
     var first =
         labels.stream()
             .filter(label -> label.getName().equals(browse.getOrderLabel()))

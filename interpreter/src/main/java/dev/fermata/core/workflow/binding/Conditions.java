@@ -160,6 +160,11 @@ public final class Conditions {
     return builder.located(Condition.newBuilder().setSort(sort), field);
   }
 
+  /** Returns the conditions for the tuples whose variant declares the field of an order. */
+  public static List<Condition> declaring(Channel<?> channel, String name) {
+    return new Conditions(channel).find(channel.type(), name).getFirst().guards;
+  }
+
   /** Says where the field is that a range or a sort compares. */
   private Condition located(Condition.Builder condition, Field field) {
     if (needsSteps(field)) {

@@ -7,12 +7,8 @@ import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Row;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
-import dev.fermata.core.tuple.Ordering;
-import dev.fermata.core.tuple.RowId;
-import dev.fermata.core.tuple.TupleName;
 import dev.fermata.core.workflow.matching.PageCache.PageWanted;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,20 +54,32 @@ public final class EveryKeyPages {
       throw askForMore(pattern, cursor, filter == null ? want.copies() : 0);
     }
 
-    var picked = new ArrayList<Row>();
-    for (var row : filter == null ? cursor.rows : asRead(cursor.rows, want, filter)) {
-      if (picked.size() == want.copies()) {
+    var order = new ProgramOrder(want, fit);
+    var rows = cursor.rows;
+    if (filter != null) {
+      rows =
+          sorted(rows.stream().filter(it -> filter.passes().test(it.getTuple())).toList(), order);
+    }
+    var found = new ArrayList<Row>();
+    long inPlace = 0;
+    for (var row : rows) {
+      if (inPlace == want.copies()) {
         break;
       } else if (fit.test(0, row.getTuple())) {
-        picked.add(row);
-        finding.addPicks(copiesOf(row));
+        found.add(row);
+        inPlace += filter == null && order.comesTooEarly(row.getTuple()) ? 0 : 1;
       } else {
         finding.addFloors(copiesOf(row));
       }
     }
-    if (picked.size() < want.copies() && cursor.next != null) {
+    if (inPlace < want.copies() && cursor.next != null) {
       throw askForMore(pattern, cursor, cursor.rows.size());
     }
+    var picked =
+        found.size() == inPlace
+            ? found
+            : sorted(found, order).stream().limit(want.copies()).toList();
+    picked.forEach(row -> finding.addPicks(copiesOf(row)));
     datesOfPicks = picked.stream().map(Dates::of).toList();
     // The ceiling says that the finding also rests on the absence of other tuples.
     finding.setAlternative(1).addCeilings(SeenCopies.getDefaultInstance());
@@ -85,21 +93,8 @@ public final class EveryKeyPages {
     return pages.ask(find.setAfter(cursor.next).build(), cursor::add);
   }
 
-  /** The rows that match as the program reads them, in that order. */
-  private static List<Row> asRead(List<Row> rows, Want want, Fit.Filter filter) {
-    record Placed(RowId place, Row row) {}
-    return rows.stream()
-        .filter(row -> filter.passes().test(row.getTuple()))
-        .map(row -> new Placed(placeOf(row, want, filter), row))
-        .sorted(Comparator.comparing(Placed::place))
-        .map(Placed::row)
-        .toList();
-  }
-
-  private static RowId placeOf(Row row, Want want, Fit.Filter filter) {
-    var read = filter.asRead().apply(row.getTuple());
-    var value = Ordering.rowIn(want.pattern(), row.getKeyBytes(), read).value();
-    return new RowId(value, row.getKeyBytes(), TupleName.ofTuple(row.getTuple()));
+  private static List<Row> sorted(List<Row> rows, ProgramOrder order) {
+    return ProgramOrder.sorted(rows, row -> order.placeOf(row.getKeyBytes(), row.getTuple()));
   }
 
   private static SeenCopies.Builder copiesOf(Row row) {

@@ -9,11 +9,8 @@ import dev.fermata.core.schema.journal.SeenCopies;
 import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.RowId;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FirstTuples {
   private final Want want;
+  private final Fit fit;
   private final Ordering ordering;
+  private final ProgramOrder asRead;
 
-  FirstTuples(Want want) {
+  FirstTuples(Want want, Fit fit) {
+    this.fit = fit;
+    this.asRead = new ProgramOrder(want, fit);
     this.want = want;
     this.ordering = requireNonNull(Ordering.of(want.pattern()));
   }
@@ -35,8 +36,7 @@ final class FirstTuples {
    *
    * @param unread the first row that was not fetched, or null if all were
    */
-  @Nullable Candidates among(
-      List<Row> committed, @Nullable RowId unread, Deltas staged, Predicate<ByteString> fits) {
+  @Nullable Candidates among(List<Row> committed, @Nullable RowId unread, Deltas staged) {
     var rows = new TreeMap<RowId, Row>();
     var matches = Patterns.matcher(want.pattern());
     staged.forEachIn(
@@ -49,15 +49,17 @@ final class FirstTuples {
     committed.forEach(row -> rows.put(rowOf(row.getTuple()), row));
 
     var found = new Candidates();
+    long inPlace = 0;
     for (var each : (unread == null ? rows : rows.headMap(unread)).entrySet()) {
       var row = each.getValue();
       long left = row.getCount() + staged.of(want.channel(), row.getTuple());
-      if (row.getCount() > 0 && left > 0 && !fits.test(row.getTuple())) {
+      if (row.getCount() > 0 && left > 0 && !fit.test(0, row.getTuple())) {
         found.passOver(row.getTuple(), left);
-      } else {
+      } else if (left > 0) {
         found.add(row.getTuple(), left);
+        inPlace += asRead.comesTooEarly(row.getTuple()) ? 0 : 1;
       }
-      if (found.counts().size() == want.copies()) {
+      if (inPlace == want.copies()) {
         found.scope = Ordering.upTo(want.pattern(), each.getKey());
         return found;
       }
@@ -65,35 +67,20 @@ final class FirstTuples {
     return unread == null ? found : null;
   }
 
-  /** Sorts tuples as the program reads them. */
-  List<ByteString> sorted(Collection<ByteString> tuples, Fit.@Nullable Filter filter) {
-    record Placed(RowId row, ByteString tuple) {}
-    return tuples.stream()
-        .map(tuple -> new Placed(rowAsRead(tuple, filter), tuple))
-        .sorted(Comparator.comparing(Placed::row))
-        .map(Placed::tuple)
-        .toList();
-  }
-
   /** Whether a finding was made in this order, which another program's record may have changed. */
-  boolean explains(Finding finding, Fit.@Nullable Filter filter) {
+  boolean explains(Finding finding) {
     var picked = finding.getPicksList().stream().map(SeenCopies::getTuple).toList();
+    long inPlace = picked.stream().filter(it -> !asRead.comesTooEarly(it)).count();
     for (var ceiling : finding.getCeilingsList()) {
       var bounded = Ordering.of(ceiling.getScope());
       if (bounded != null
-          && !(bounded.unbounded().equals(ordering.unbounded())
+          && !(inPlace >= want.copies()
+              && bounded.unbounded().equals(ordering.unbounded())
               && Ordering.without(ceiling.getScope()).equals(Ordering.without(want.pattern())))) {
         return false;
       }
     }
-    return picked.equals(sorted(picked, filter));
-  }
-
-  private RowId rowAsRead(ByteString tuple, Fit.@Nullable Filter filter) {
-    var stored = rowOf(tuple);
-    return filter == null
-        ? stored
-        : new RowId(rowOf(filter.asRead().apply(tuple)).value(), stored.key(), stored.name());
+    return picked.equals(asRead.sorted(picked));
   }
 
   private RowId rowOf(ByteString tuple) {

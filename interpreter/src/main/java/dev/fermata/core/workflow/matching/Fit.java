@@ -28,6 +28,11 @@ public interface Fit {
     return ByteString.copyFromUtf8("any");
   }
 
+  /** Tests whether the program reads a tuple as having the field that an ordered want sorts by. */
+  default Predicate<ByteString> declaresOrderOf(int want) {
+    return _ -> true;
+  }
+
   /** Null if the want's own pattern is right about the stored tuples. */
   default @Nullable Filter filterOf(int want) {
     return null;

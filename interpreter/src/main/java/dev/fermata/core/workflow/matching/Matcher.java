@@ -121,12 +121,11 @@ final class Matcher {
    * all that match, in their order, and the program gets the first of those.
    */
   private void pickFirst(Want want) throws PageWanted {
-    var filter = fit.filterOf(0);
     var all =
-        want.shared() && filter == null
-            ? pageCache.gatherFirst(want, tuple -> fit.test(0, tuple))
+        want.shared() && fit.filterOf(0) == null
+            ? pageCache.gatherFirst(want, fit)
             : gather(0, Long.MAX_VALUE);
-    var sorted = new FirstTuples(want).sorted(all.counts().keySet(), filter);
+    var sorted = new ProgramOrder(want, fit).sorted(all.counts().keySet());
     for (var tuple : want.shared() ? sorted : sorted.stream().limit(want.copies()).toList()) {
       long count = all.counts().getOrDefault(tuple, 0L);
       finding.addPicks(seenCopies(0, tuple, count, count));

@@ -489,10 +489,10 @@ public final class PageCache {
   }
 
   /** Gathers the first tuples of an ordered pattern. */
-  Candidates gatherFirst(Want want, Predicate<ByteString> fits) throws PageWanted {
+  Candidates gatherFirst(Want want, Fit fit) throws PageWanted {
     var cursor = cursorOf(want.pattern());
     var unread = cursor.ended ? null : RowId.ofCursor(cursor.next);
-    var found = new FirstTuples(want).among(cursor.rows, unread, staging.net, fits);
+    var found = new FirstTuples(want, fit).among(cursor.rows, unread, staging.net);
     if (found == null) {
       long rows = Math.max(want.copies(), cursor.rows.size());
       throw ask(findOf(want.pattern()).setAfter(cursor.next).setCopies(rows).build(), cursor::add);

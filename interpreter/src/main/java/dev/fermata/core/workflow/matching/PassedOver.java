@@ -38,8 +38,14 @@ public final class PassedOver {
     if (wants.getFirst().verb() == Want.Verb.READ_EVERY_KEY && fit.filterOf(0) != null) {
       return true; // Its finding does not say which tuples the old constructor has refused.
     }
+    if (wants.getFirst().verb() == Want.Verb.READ_EVERY_KEY
+        && finding.getPicksList().stream()
+            .map(SeenCopies::getTuple)
+            .anyMatch(new ProgramOrder(wants.getFirst(), fit)::comesTooEarly)) {
+      return true; // Nor does it say whether any tuples came after those.
+    }
     if (wants.getFirst().verb() == Want.Verb.READ_FIRST
-        && !new FirstTuples(wants.getFirst()).explains(finding, fit.filterOf(0))) {
+        && !new FirstTuples(wants.getFirst(), fit).explains(finding)) {
       return true;
     }
     for (var ceiling : finding.getCeilingsList()) {

@@ -133,7 +133,8 @@ final class SortedIndexes {
 
   private int placeFor(SortedStep step) {
     int at = fields().indexOf(step.getFields());
-    if (at < 0 && places.size() < PLACES) {
+    boolean supersedes = step.getSupersedes() && fields().contains(step.getReplaces());
+    if (at < 0 && places.size() < PLACES && !supersedes) {
       at = places.size();
       places.add(new Place(open(at, step.getFields()), null, RowId.firstOf("")));
     } else if (at < 0) {

@@ -6,6 +6,7 @@ import dev.fermata.core.schema.ExtendIndex;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.SortedFields;
 import dev.fermata.core.space.channel.SortedTuples;
+import dev.fermata.core.tuple.ClientQueries;
 import dev.fermata.core.tuple.Digests;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class SortedPlaces {
   private static final int MAX_REMEMBERED = 8_192;
 
-  /** An index's fields are part of its channel's record, so larger ones get no index. */
-  private static final int MAX_FIELDS_BYTES = 16 << 10;
+  /** A read can do without an index, so it adds none with larger fields to a channel's record. */
+  private static final int MAX_FIELDS_BYTES_FOR_READS = 16 << 10;
 
   private final SortedTuples sorted;
   private final DeadlineQueue deadlines;
@@ -43,8 +44,13 @@ final class SortedPlaces {
   /** Returns null if the query needs no index, or can have none. */
   @Nullable ExtendIndex stepFor(Query query, boolean forRead) {
     var step = SortedTuples.stepFor(query);
-    if (sorted.canList(query) || step.getSorted().getSerializedSize() > MAX_FIELDS_BYTES) {
+    int maxBytes = forRead ? MAX_FIELDS_BYTES_FOR_READS : SortedTuples.MAX_FIELDS_BYTES;
+    if (sorted.canList(query) || step.getSorted().getSerializedSize() > maxBytes) {
       return null;
+    }
+    var superseding = superseding(step);
+    if (superseding != null) {
+      return superseding;
     } else if (sorted.lacks(step)) {
       return step;
     }
@@ -55,6 +61,18 @@ final class SortedPlaces {
         .map(fields -> step.toBuilder().setSorted(step.getSorted().toBuilder().setReplaces(fields)))
         .map(ExtendIndex.Builder::build)
         .orElse(null);
+  }
+
+  /** The step that rebuilds an index which an earlier release has made for the same query. */
+  private @Nullable ExtendIndex superseding(ExtendIndex step) {
+    var fields = step.getSorted().getFields();
+    var earlier =
+        fields.toBuilder().setSort(ClientQueries.inEarlierOrder(fields.getSort())).build();
+    if (earlier.equals(fields) || !sorted.rivalsOf(step).contains(earlier)) {
+      return null;
+    }
+    var inItsPlace = step.getSorted().toBuilder().setReplaces(earlier).setSupersedes(true);
+    return step.toBuilder().setSorted(inItsPlace).build();
   }
 
   private long usedAt(ExtendIndex step, SortedFields rival) {
