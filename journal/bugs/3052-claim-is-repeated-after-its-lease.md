@@ -22,4 +22,4 @@ An idle worker claims every 7.5 s in place of every 20 s.
 
 ## Wrong guesses and what is left
 
-A lease under about 3 s can still run out first.
+A lease under 10 s may still run out first: a try has at least 2 s, and the Java client replaces an HTTP/2 connection only after 5 s of silence.
