@@ -1,9 +1,10 @@
 package dev.fermata.node.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.fermata.core.tuple.Json;
 import dev.fermata.core.tuple.JsonText;
-import dev.fermata.values.ValueLimits;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ final class JsonBody {
       return ByteString.EMPTY;
     }
     var source = json.sourceOfField(flawless(name));
-    if (!ValueLimits.hasWholeCharacters(source)) {
+    if (!UTF_8.newEncoder().canEncode(source)) {
       throw new IllegalArgumentException("'" + name + "' is not valid UTF-8.");
     }
     return ByteString.copyFromUtf8(source);
