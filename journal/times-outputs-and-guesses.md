@@ -55,3 +55,11 @@ The result would be the same, except that the workflow would first send its "too
 ## The tests
 
 `Workers` has four kinds of worker: plain, guessing, sandboxed, and one that guesses and forgets each workflow at every wait. The tests in `testkit.rules` run on each. `WorkersAgreeTest` runs a random script among random events on all four, and demands that the outside sees the same at every moment.
+Four older random tests of rewinds run their own seeds and checks on all four too. `RandomConversationsTest` and `RandomListenersTest` do not, since they are slow already.
+
+Of seeds 0 to 599, three differed while the guard on replies still stood. Seed 109 came from a mistake in the script's GET. In 220 and 592 only the sandbox paused the workflow, and the cause was not found.
+
+Each of the eight planted bugs failed its test. So did the tests of 3001, 3005, 3251, 3258 and 3261 with their fixes taken out.
+
+One run on three real nodes rolled release 0.6 to this code, a node at a time. Each of 27 workflows that ended during the roll had its last label. Two reruns that 0.6 had left waiting for stock, one of them after 6,000 private steps, read a fresh clock.
+A new node refused a wrong pause id before any shard had switched, and took the right one. A pause of 0.6 that was accepted after the roll paused once more, and then committed.

@@ -10,6 +10,6 @@
 
 **Tests.** `FreshTimesTest.aGrantInARerunIsInForce`, and `soIsAGrantAfterAnOperatorHasRetriedACall`.
 
-**Cost.** Each reservation that a rerun makes again is a request to its shard, and its time begins anew. So do the timers and readings that follow it.
+**Cost.** Each reservation that a rerun makes again is a request to its shard, and its time begins anew. So do the timers and readings that follow it. Each new ticket counts towards the limit of 5,000 prepares in all runs, so a workflow that is rerun that often across a reservation now meets that limit. Renewing only a ticket that has lapsed would avoid that, but only its shard knows when it has.
 
 **Wrong guesses.** The first form renewed a ticket only after a match that had turned false or had waited. `fermata retry` cuts the journal without either, and still gave a lapsed grant.
