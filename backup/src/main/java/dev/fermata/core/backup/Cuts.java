@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * opened on every shard, then its position is taken, and then it is sealed on every shard.
  *
  * <p>Invariant: the state at a cut's opening and its sealed tail together have every commit below
- * the position, and none above it.
+ * the position, none above it, and nothing that a workflow did on seeing one above it.
  */
 public final class Cuts {
   /** The shard, as a cut uses it. */
@@ -101,6 +101,11 @@ public final class Cuts {
     host.begin();
     open.add(new Cut());
     return open.getLast();
+  }
+
+  /** Meanwhile each command that is proposed must carry its leader's latest position. */
+  public boolean anyIsOpen() {
+    return !open.isEmpty();
   }
 
   /** Must be given each command that the shard applies. */

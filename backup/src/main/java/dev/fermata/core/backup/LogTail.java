@@ -22,10 +22,11 @@ import java.util.stream.Stream;
  * a backup.
  *
  * <p>A commit is prepared, and its attempt proposed, before it takes its position. So for every
- * commit in the backup, those commands precede the first command that mentions a position above the
- * backup's. Up to that command the whole log is kept. After it, only cancels and the commands that
- * carry out a lower position are kept. A workflow that ends below the position without an attempt
- * also keeps all that led to its ending, which may have come in several appends.
+ * commit in the backup, those commands precede the first command whose leader knew that the
+ * backup's position had been given out. Whatever rests on a commit above that position, on any
+ * shard, comes no earlier. Up to that command the whole log is kept. From it on, only cancels and
+ * the commands that carry out a lower position are kept. A workflow that ends below the position
+ * without an attempt also keeps all that led to its ending, which may have come in several appends.
  */
 final class LogTail {
   private final List<Command> commands = new ArrayList<>();
@@ -72,6 +73,8 @@ final class LogTail {
     for (int i = 0; i < commands.size(); i++) {
       var command = commands.get(i);
       var positions = positionsIn(command).toList();
+      passed |= !isBefore(command.getLatestPosition(), cut);
+      // During an upgrade, a position may have come from a node that does not pass on its latest.
       passed |= positions.stream().anyMatch(position -> isBefore(cut, position));
       passed |= isBefore(cut, command.getHome().getAppend().getProgress().getSnapshot());
       passed |= isBefore(cut, command.getHome().getListedAt());

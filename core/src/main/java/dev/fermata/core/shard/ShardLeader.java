@@ -54,7 +54,7 @@ final class ShardLeader implements Server {
 
   ShardLeader(Shard shard, long termNumber) {
     this.shard = shard;
-    term = new Term(shard.log, shard.loop, shard.clock);
+    term = new Term(shard);
     space =
         new SpaceLeader(
             shard.space, shard.loop, shard.scheduler, shard.router, shard.positions, term);
@@ -97,6 +97,7 @@ final class ShardLeader implements Server {
    */
   void open() {
     shard.cuts = cuts;
+    shard.router.see(shard.space.recent.highest());
     logChangeRetention();
     gate.open();
     programs.open();

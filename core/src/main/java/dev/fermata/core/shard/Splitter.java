@@ -336,7 +336,7 @@ final class Splitter implements Server {
   }
 
   private void propose(SplitCommand command, Runnable applied) {
-    new Term(shard.log, shard.loop, shard.clock).propose(command, applied);
+    new Term(shard).propose(command, applied);
   }
 
   private Ownership.Builder ownership(int of) {

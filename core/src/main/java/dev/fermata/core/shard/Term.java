@@ -29,6 +29,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
+  private final Shard shard;
   private final Log<Command, Object> log;
   private final Loop loop;
   private final ShardClock shardClock;
@@ -40,10 +41,11 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private long lastStamp;
   private boolean over;
 
-  Term(Log<Command, Object> log, Loop loop, ShardClock shardClock) {
-    this.log = log;
-    this.loop = loop;
-    this.shardClock = shardClock;
+  Term(Shard shard) {
+    this.shard = shard;
+    this.log = shard.log;
+    this.loop = shard.loop;
+    this.shardClock = shard.clock;
     this.clock = shardClock.lead(log.quietMillis());
     this.lastStamp = clock.getAsLong();
   }
@@ -69,7 +71,15 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private void propose(Command.Builder command, Consumer<Object> applied) {
     proposeBatchNow();
-    send(command.setTime(now()), applied);
+    send(stamp(command), applied);
+  }
+
+  /** An open cut must know whether the command can rest on a commit above its position. */
+  private Command.Builder stamp(Command.Builder command) {
+    if (shard.cuts != null && shard.cuts.anyIsOpen()) {
+      command.setLatestPosition(shard.router.latestPosition());
+    }
+    return command.setTime(now());
   }
 
   @Override
@@ -85,13 +95,13 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   }
 
   private void batch(Command.Builder command, Consumer<Object> applied) {
-    batched.add(new Proposal(command.setTime(now()), applied));
+    batched.add(new Proposal(stamp(command), applied));
     closeWindowWithin(loop.timings().shard().batchWindowMillis);
   }
 
   @Override
   public void proposeWithNext(SpaceCommand command, Consumer<Verdict> applied) {
-    var stamped = Command.newBuilder().setSpace(command).setTime(now());
+    var stamped = stamp(Command.newBuilder().setSpace(command));
     batched.add(new Proposal(stamped, result -> applied.accept((Verdict) result)));
     closeWindowWithin(loop.timings().shard().longBatchWindowMillis);
   }

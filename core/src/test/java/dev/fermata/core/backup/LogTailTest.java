@@ -27,6 +27,13 @@ class LogTailTest {
   }
 
   @Test
+  void soItIsOnceTheLeaderKnowsThatThePositionHasBeenGivenOut() throws Exception {
+    var early = "home { append { workflow: 'a' } } latest_position { counter: 4 }";
+    apply(early, "home { append { workflow: 'b' } } latest_position { counter: 5 }", COMMIT_AT_4);
+    assertKept(early, COMMIT_AT_4);
+  }
+
+  @Test
   void aBatchOfDecisionsIsSplit() throws Exception {
     apply(
         "space { settle { decisions { position { counter: 6 } } decisions { position { counter: 4 } } } }");

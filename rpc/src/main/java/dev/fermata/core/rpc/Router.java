@@ -12,11 +12,13 @@ import dev.fermata.core.schema.HomeRequest;
 import dev.fermata.core.schema.HomeResponse;
 import dev.fermata.core.schema.Owner;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import dev.fermata.core.schema.View;
+import dev.fermata.core.tuple.SerialOrder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ public final class Router {
   private final OpenRequests requests;
 
   private Consumer<Packet> inLane = _ -> {};
+  private Position latestPosition = Position.getDefaultInstance();
 
   /** A router that shares nothing with other lanes. */
   public Router(Owner self, Lanes lanes, int lane, Loop loop, Network network) {
@@ -151,6 +154,20 @@ public final class Router {
   public void see(View view) {
     leaders.see(view);
     pinger.see(view);
+  }
+
+  /**
+   * The latest position that this lane knows to have been given out. It is a Lamport clock: every
+   * request, response and wake carries it. So it is at or above each commit of which this lane can
+   * have learnt anything.
+   */
+  public Position latestPosition() {
+    return latestPosition;
+  }
+
+  /** Raises {@link #latestPosition}. Never pass it a position that a client has named. */
+  public void see(Position givenOut) {
+    latestPosition = SerialOrder.later(latestPosition, givenOut);
   }
 
   public int homeOf(String workflow) {
@@ -308,7 +325,7 @@ public final class Router {
   /** Sends a packet once. It never arrives inside this call. */
   public void send(String node, Packet packet) {
     if (!node.equals(self.getNode()) || lanes.of(packet) != lane) {
-      network.send(node, packet);
+      network.send(node, withLatestPosition(packet));
       return;
     }
     loop.soon(
@@ -319,9 +336,16 @@ public final class Router {
         });
   }
 
+  private Packet withLatestPosition(Packet packet) {
+    return packet.hasRequest() || packet.hasResponse() || packet.hasWake()
+        ? packet.toBuilder().setLatestPosition(latestPosition).build()
+        : packet;
+  }
+
   /** Must be given every packet that arrives. Returns whether the router has handled it. */
   public boolean receive(String node, Packet packet) {
     pinger.heardFrom(node);
+    see(packet.getLatestPosition());
     if (packet.getLostLinks() != 0) {
       requests.noteLostLinks(node, packet.getLostLinks());
     }

@@ -135,7 +135,9 @@ public final class Positions implements Sequencer {
               router.view().getCounterOffset()
                   + tick.getCounter() * CounterQuorum.MAX_VOTERS
                   + slotOf(voter);
-          then.accept(Position.newBuilder().setTerm(term).setCounter(counter).build());
+          var position = Position.newBuilder().setTerm(term).setCounter(counter).build();
+          router.see(position);
+          then.accept(position);
         },
         () -> Callback.isCancelled(then));
   }

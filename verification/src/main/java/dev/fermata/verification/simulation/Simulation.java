@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.AutoSplit;
 import dev.fermata.core.schema.ControlRequest;
@@ -38,6 +39,7 @@ import dev.fermata.verification.simulation.world.SeededRandom;
 import dev.fermata.verification.simulation.world.SimulatedCluster;
 import dev.fermata.verification.simulation.world.World;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -155,18 +157,22 @@ public final class Simulation {
       finalStateCheck.check(random.chance(0.05));
     }
     if (!world.hasFailed() && fleet.shape.theme() == ClusterShape.Theme.BACKUP) {
-
+      judgeJournals(backup.manifest(), backup.tails());
       restore(
           backup.manifest(), backup.manifest(), backup.positionAskedAt(), backup::restoreThrough);
     }
     if (archive != null && !world.hasFailed()) {
-
+      judgeJournals(archive.manifest(), archive.tails());
       restore(
           archive.firstManifest(),
           archive.manifest(),
           archive.positionAskedAt(),
           archive::takeOverThrough);
     }
+  }
+
+  private void judgeJournals(Manifest manifest, List<ByteString> tails) {
+    new JournalCheck(world, fleet.appliedLog.puts, manifest.getOrigin().getPosition()).judge(tails);
   }
 
   /**

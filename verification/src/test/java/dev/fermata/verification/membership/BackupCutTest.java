@@ -54,6 +54,7 @@ class BackupCutTest {
 
   private final Map<String, Ending> endings = new LinkedHashMap<>();
   private final List<Piece> pieces = new ArrayList<>();
+  private final List<String> callsAfterTheRestore = new ArrayList<>();
   private Fleet old;
   private Fleet restored;
   private Manifest manifest;
@@ -168,6 +169,43 @@ class BackupCutTest {
     assertThat(judge("idle", true)).isTrue();
   }
 
+  /** The order and the workflow lie on different shards, and nothing else happens at the home. */
+  @ParameterizedTest
+  @CsvSource({"peek, false", "peek, true", "take, false", "take, true"})
+  void aBackupHasNothingThatAWorkflowDidOnSeeingALaterCommit(String type, boolean leadsMove) {
+    old = Fleet.founded(1, 3, SHARDS, 3);
+    var jar = Program.pack(List.of(Receipts.class));
+    var bank = Map.of("bank", "http://bank");
+    this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(jar, bank, then));
+    var router = old.node("n1").lane(0).router();
+    var names = IntStream.range(0, 100).mapToObj(i -> "name" + i).toList();
+    var key = names.stream().filter(it -> router.shardOf(it) == 0).findFirst().orElseThrow();
+    var buyer = names.stream().filter(it -> router.homeOf(it) == 1).findFirst().orElseThrow();
+    var input = json("{'key':'%s'}", key);
+    this.<Status>done(old, then -> clientService(old).start(buyer, type, input, "", then));
+
+    var images = open();
+    seal(0, images);
+    var order =
+        json("{'put':[{'channel':'orders','key':'%s','tuple':%s}]}", key, input.toStringUtf8());
+    this.<Status>done(old, then -> clientService(old).transact(key, order, then));
+    if (leadsMove) {
+      old.<Boolean>await(then -> old.admin(homeOf(key)).handOverLeads(() -> then.accept(true)));
+    }
+    old.scheduler.runFor(3_000);
+    Status before = done(old, then -> clientService(old).status(buyer, 0, then));
+    IntStream.range(1, SHARDS).forEach(shard -> seal(shard, images));
+    fetch(images);
+    restore(1);
+    Status after = done(restored, then -> clientService(restored).status(buyer, 0, then));
+
+    assertThat(before.getReport().getLabelsList()).hasSize(1);
+    assertThat(rows("orders")).isEmpty();
+    assertThat(callsAfterTheRestore).isEmpty();
+    assertThat(after.getReport().getLabelsList()).isEmpty();
+    assertThat(rows("receipts")).isEmpty();
+  }
+
   private String homeOf(String id) {
     return old.overview().shards().get(old.node("n1").lane(0).router().shardOf(id)).leader();
   }
@@ -255,12 +293,24 @@ class BackupCutTest {
   }
 
   private void backUp() {
+    var images = open();
+    IntStream.range(0, SHARDS).forEach(shard -> seal(shard, images));
+    fetch(images);
+  }
+
+  /** Opens a backup on every shard, and takes its position. */
+  private List<BackupResponse> open() {
     var images = IntStream.range(0, SHARDS).mapToObj(s -> step(old, on(s).setOpen(1))).toList();
     manifest = step(old, on(0).setDescribe(true)).getManifest();
+    return images;
+  }
+
+  private void seal(int shard, List<BackupResponse> images) {
     var seal = Seal.newBuilder().setPosition(manifest.getOrigin().getPosition());
-    for (int shard = 0; shard < SHARDS; shard++) {
-      step(old, on(shard).setSeal(seal.setImage(images.get(shard).getImage())));
-    }
+    step(old, on(shard).setSeal(seal.setImage(images.get(shard).getImage())));
+  }
+
+  private void fetch(List<BackupResponse> images) {
     for (int shard = 0; shard < SHARDS; shard++) {
       fetch(shard, images.get(shard));
     }
@@ -277,6 +327,7 @@ class BackupCutTest {
   /** A node restarts in the middle of it. */
   private void restore(int seed) {
     restored = new Fleet(~seed, 3);
+    restored.services = _ -> (post, _) -> callsAfterTheRestore.add(post.operation());
     var peers = Fleet.peers("n1", "n2", "n3");
     this.<String>done(
         restored,

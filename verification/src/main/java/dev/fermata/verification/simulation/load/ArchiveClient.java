@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.archive.Archive;
 import dev.fermata.core.archive.ArchiveReader;
 import dev.fermata.core.archive.Promotion;
@@ -184,6 +185,15 @@ public final class ArchiveClient {
 
   public Manifest manifest() {
     return copies.getLast().latest().getManifest();
+  }
+
+  /** The commands that lead from the opening of the last cut to its position. */
+  public List<ByteString> tails() {
+    var archive = copies.getLast();
+    var tails = new ArrayList<ByteString>();
+    var last = archive.restorable(archive.latest());
+    var _ = new ArchiveReader(archive).readLogAfter(last, tails::add, _ -> {});
+    return tails;
   }
 
   /** The new cluster has all that was confirmed by this time. */

@@ -1,5 +1,6 @@
 package dev.fermata.verification.simulation.load;
 
+import com.google.protobuf.ByteString;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.BackupRequest;
 import dev.fermata.core.schema.BackupResponse;
@@ -41,6 +42,14 @@ public final class BackupClient {
 
   public Manifest manifest() {
     return Objects.requireNonNull(whole).manifest;
+  }
+
+  /** The commands that lead from the shards' images to the backup's position. */
+  public List<ByteString> tails() {
+    return Objects.requireNonNull(whole).pieces.stream()
+        .flatMap(List::stream)
+        .flatMap(piece -> piece.getCommandsList().stream())
+        .toList();
   }
 
   /** When the backup's position was asked for. The backup has all that was confirmed by then. */

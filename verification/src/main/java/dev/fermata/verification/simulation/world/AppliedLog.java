@@ -17,6 +17,7 @@ public final class AppliedLog {
   private record Term(int group, long number) {}
 
   public final TicketWatch tickets;
+  public final PutWatch puts = new PutWatch();
   private final World world;
   private final PurgeLimit purges;
   private final Releases releases;
@@ -47,6 +48,7 @@ public final class AppliedLog {
       purges.onApplied(group, command, result);
       releases.onApplied(group, command, result);
       tickets.onApplied(group, command, result);
+      puts.onApplied(command);
       PathDetector.of(command, result, path -> world.reach(path, node));
       return;
     }
