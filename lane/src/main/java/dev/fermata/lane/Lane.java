@@ -370,7 +370,7 @@ public final class Lane implements Network.Receiver {
       case INCREMENT -> onIncrement(node, packet);
       case OFFER -> positions.onOffer(node, packet);
       case ASK_CLOCK -> clock.onQuestion(node, packet);
-      case CLOCK_MILLIS -> clock.onReading(node, packet.getClockMillis());
+      case CLOCK_MILLIS -> clock.onAnswer(node, packet);
       case VIEW_SAVED -> followView();
       case PROBE -> localReplicas.onProbe(node, packet);
       case IMAGE_REQUEST -> localReplicas.onImageRequest(node, packet);

@@ -18,6 +18,7 @@ import dev.fermata.core.schema.OpenCut;
 import dev.fermata.core.schema.Reclaim;
 import dev.fermata.core.schema.SealCut;
 import dev.fermata.core.service.DeedRules;
+import dev.fermata.core.view.AgreedClock;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ public final class ArchiveLeader {
     void letGo(LetGo grant, Runnable applied);
 
     long shardTime();
+
+    AgreedClock agreedClock();
 
     FrozenShard freeze();
 
@@ -234,7 +237,7 @@ public final class ArchiveLeader {
       boolean same = known.getSettingsSince() == mark.getSettingsSince();
       mark.setWrittenCut(Math.max(same ? known.getWrittenCut() : 0, request.getNumber() - 1));
       if (mark.getWallMillis() == 0) {
-        mark.setWallMillis(StoredMark.isRunning(known) ? known.getWallMillis() : loop.wallMillis());
+        mark.setWallMillis(StoredMark.isRunning(known) ? known.getWallMillis() : request.getWallMillis());
       }
       if (!request.hasPrevious()
           && known.getFirstImage().getSettingsSince() == mark.getSettingsSince()) {
@@ -363,7 +366,7 @@ public final class ArchiveLeader {
                         reply.accept(
                             ArchiveResponse.newBuilder()
                                 .setSealed(part.toBuilder().setFormat(router.format()))
-                                .setWallMillis(loop.wallMillis())
+                                .setWallMillis(loop.wallMillis()) // For a cutter of format 11.
                                 .build()),
                     why -> reply.accept(problem(why)));
               }

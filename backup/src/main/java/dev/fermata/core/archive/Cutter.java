@@ -69,14 +69,12 @@ final class Cutter {
   private final ArchiveLeader.Host host;
   private final BooleanSupplier holdsOutput;
   private final FlushQueue flushes;
+  private final CutClock clock;
   private final Pruner pruner;
   private final List<PendingRequest> requests = new ArrayList<>();
 
   /** The shards that have yet to answer. */
   private final BitSet awaited = new BitSet();
-
-  /** For each shard that has answered, its wall clock less this node's monotonic one. */
-  private final List<Long> clockOffsets = new ArrayList<>();
 
   /** Null if it must be read from the archive. */
   private @Nullable ArchiveCut latest;
@@ -109,7 +107,8 @@ final class Cutter {
     this.holdsOutput = holdsOutput;
     this.flushes = new FlushQueue(host);
     this.scrubber = new ArchiveScrubber(access, loop);
-    this.pruner = new Pruner(access, loop);
+    this.clock = new CutClock(host.agreedClock(), loop);
+    this.pruner = new Pruner(access, clock, loop);
     this.warnAtMillis = loop.millis() + WARN_EVERY_MILLIS;
   }
 
@@ -171,6 +170,7 @@ final class Cutter {
     busy = true;
     beganAtMillis = loop.millis();
     requests.clear();
+    clock.refresh();
     // A deposed cutter may know a cut so old that its successor has been pruned.
     host.confirm(
         () -> {
@@ -271,7 +271,11 @@ final class Cutter {
   private void goOnFrom(ArchiveCut previous) {
     latest = previous;
     if (!isLast(previous)) {
-      open(previous);
+      clock
+          .date()
+          .ifPresentOrElse(
+              date -> open(previous, date),
+              () -> end("no majority of the control group has told its time"));
     } else if (isFenced() || previous.getComplete()) {
       end("");
     } else {
@@ -283,7 +287,7 @@ final class Cutter {
     requests.add(FenceWatch.report(router, settings, how, () -> end("")));
   }
 
-  private void open(ArchiveCut previous) {
+  private void open(ArchiveCut previous, long wallMillis) {
     var mark = ArchiveMark.newBuilder().setSettingsSince(settings.getSince()).setRunning(true);
     boolean keepsRule = previous.getSettingsSince() != settings.getSince();
     if (!keepsRule && ArchiveModes.isStandby(settings)) {
@@ -298,8 +302,8 @@ final class Cutter {
             .setKeepsRule(keepsRule)
             .setNumber(previous.getNumber() + 1)
             .setMark(mark.setWallMillis(previous.getWallMillis()))
-            .setWallMillis(loop.wallMillis())
-            .setKeepFromWallMillis(loop.wallMillis() - settings.getRetentionMillis())
+            .setWallMillis(wallMillis)
+            .setKeepFromWallMillis(wallMillis - settings.getRetentionMillis())
             .build();
     askAll(
         Groups.shardCount(router.view()),
@@ -344,12 +348,6 @@ final class Cutter {
         });
   }
 
-  /** So that one wrong clock neither misdates a cut nor makes the retention delete early. */
-  private long medianClock() {
-    return loop.millis()
-        + clockOffsets.stream().sorted().toList().get((clockOffsets.size() - 1) / 2);
-  }
-
   private void seal(ArchiveCut.Builder cut, List<ArchiveResponse> opened, Position position) {
     cut.getManifestBuilder().getOriginBuilder().setPosition(position);
     var seal = SealCut.newBuilder().setPosition(position);
@@ -357,7 +355,8 @@ final class Cutter {
         opened.size(),
         shard -> ArchiveRequest.newBuilder().setSeal(seal.setTicket(opened.get(shard).getTicket())),
         parts -> {
-          cut.setWallMillis(medianClock()); // Only now is it later than all that the cut has.
+          // Only now is it later than all that the cut has.
+          cut.setWallMillis(clock.date().orElseThrow());
           parts.forEach(response -> cut.addShards(response.getSealed()));
           requests.add(ControlRequests.refresh(router, () -> append(cut, opened)));
         });
@@ -424,7 +423,6 @@ final class Cutter {
       Consumer<List<ArchiveResponse>> then) {
     var responses = new TreeMap<Integer, ArchiveResponse>();
     awaited.set(0, shards);
-    clockOffsets.clear();
     for (int shard = 0; shard < shards; shard++) {
       int asked = shard;
       ask(
@@ -433,7 +431,6 @@ final class Cutter {
           response -> {
             responses.put(asked, response);
             awaited.clear(asked);
-            clockOffsets.add(response.getWallMillis() - loop.millis());
             if (responses.size() == shards) {
               responses.entrySet().stream()
                   .filter(it -> !it.getValue().getProblem().isEmpty())

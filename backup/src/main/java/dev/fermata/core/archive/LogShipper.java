@@ -84,7 +84,7 @@ final class LogShipper {
     boolean due =
         !continues(cut)
             || cut.getReplaceImage()
-            || image.getWallMillis() < cut.getKeepFromWallMillis()
+            || isOutsideTheRetention(image, cut)
             || cut.getPrevious().getReplayBytes()
                 > Math.max(MIN_REPLAY_BYTES, 2 * image.getBytes());
     if (due && upload == null && imageFromSplit(cut) == null) {
@@ -97,6 +97,12 @@ final class LogShipper {
               .setWallMillis(cut.getWallMillis());
       upload = new ImageUpload(access, loop, url, host.freeze(), next);
     }
+  }
+
+  /** An image that a wrong clock has dated far ahead would otherwise never grow old. */
+  private static boolean isOutsideTheRetention(ArchivedImage image, OpenCut cut) {
+    long retentionMillis = cut.getWallMillis() - cut.getKeepFromWallMillis();
+    return Math.abs(cut.getWallMillis() - image.getWallMillis()) > retentionMillis;
   }
 
   /** The image that its parent has left for a new shard, unless the log does not continue it. */

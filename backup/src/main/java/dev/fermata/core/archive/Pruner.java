@@ -23,6 +23,7 @@ final class Pruner {
   private static final int PASSES_IN_A_RETENTION = 32;
 
   private final ArchiveAccess access;
+  private final CutClock clock;
   private final Loop loop;
 
   /** The oldest cut that the retention needs, and the settings by which that was found. */
@@ -32,8 +33,9 @@ final class Pruner {
   private long lastPassAtMillis = Long.MIN_VALUE / 2;
   private int tasks;
 
-  Pruner(ArchiveAccess access, Loop loop) {
+  Pruner(ArchiveAccess access, CutClock clock, Loop loop) {
     this.access = access;
+    this.clock = clock;
     this.loop = loop;
   }
 
@@ -41,16 +43,16 @@ final class Pruner {
   long oldestToKeep(ArchiveSettings settings, ArchiveCut latest) {
     long gapMillis = settings.getRetentionMillis() / PASSES_IN_A_RETENTION;
     if (tasks == 0 && latest.getNumber() > 0 && loop.millis() - lastPassAtMillis >= gapMillis) {
-      lastPassAtMillis = loop.millis();
-      pass(settings, latest);
+      clock.reachedMillis().ifPresent(now -> pass(settings, latest, now));
     }
     long named = Math.max(1, latest.getOldest());
     return settingsSince == settings.getSince() ? Math.max(named, oldest) : named;
   }
 
-  private void pass(ArchiveSettings settings, ArchiveCut latest) {
+  private void pass(ArchiveSettings settings, ArchiveCut latest, long wallMillis) {
+    lastPassAtMillis = loop.millis();
     var url = settings.getUrl();
-    long from = latest.getWallMillis() - settings.getRetentionMillis();
+    long from = wallMillis - settings.getRetentionMillis();
     run(
         url,
         unlessOvertaken(

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.HomeCommand;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.LetGo;
 import dev.fermata.core.schema.ServiceCensus;
+import dev.fermata.core.view.AgreedClock;
 import java.util.List;
 
 /** Adapts a shard and its leader's term to what {@link ArchiveLeader} needs. */
@@ -66,6 +67,11 @@ record ArchiveHost(Shard shard, Term term, HomeLeader home, WriteGate gate)
   @Override
   public long callsOut() {
     return home.services().stream().mapToLong(ServiceCensus::getInFlight).sum();
+  }
+
+  @Override
+  public AgreedClock agreedClock() {
+    return shard.agreedClock;
   }
 
   @Override

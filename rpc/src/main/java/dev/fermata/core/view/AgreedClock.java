@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * The latest wall time that the clocks of a majority of the control group have reached.
@@ -21,7 +22,7 @@ public final class AgreedClock {
   /** A reading counts for this many of the periods at which {@link #refresh} is called. */
   private static final int PERIODS_OF_A_READING = 5;
 
-  private record Reading(long wallMillis, long receivedAtMillis) {}
+  private record Reading(long wallMillis, long askedAtMillis, long receivedAtMillis) {}
 
   private final Router router;
   private final Loop loop;
@@ -36,16 +37,20 @@ public final class AgreedClock {
   public void refresh() {
     readings.keySet().retainAll(voters());
     var question = Packet.newBuilder().setLane(0).setReplyLane(router.lane()).setAskClock(true);
+    question.setId(loop.millis());
     voters().stream().filter(it -> !isSelf(it)).forEach(it -> router.send(it, question.build()));
   }
 
   public void onQuestion(String node, Packet question) {
-    var answer = Packet.newBuilder().setLane(question.getReplyLane());
+    var answer = Packet.newBuilder().setLane(question.getReplyLane()).setId(question.getId());
     router.send(node, answer.setClockMillis(loop.wallMillis()).build());
   }
 
-  public void onReading(String node, long wallMillis) {
-    readings.put(node, new Reading(wallMillis, loop.millis()));
+  /** An answer repeats the time of its question, unless it comes from an earlier release. */
+  public void onAnswer(String node, Packet answer) {
+    long now = loop.millis();
+    long askedAt = answer.getId() == 0 ? now : Math.min(answer.getId(), now);
+    readings.put(node, new Reading(answer.getClockMillis(), askedAt, now));
   }
 
   /**
@@ -73,17 +78,29 @@ public final class AgreedClock {
 
   /** Empty until a majority has answered lately. */
   public OptionalLong millis() {
+    return ofAMajority(Reading::receivedAtMillis, Comparator.reverseOrder());
+  }
+
+  /**
+   * The other bound: the earliest time that a majority of the clocks has not passed. It is never
+   * behind while only a minority is. Empty until a majority has answered lately.
+   */
+  public OptionalLong upperBoundMillis() {
+    return ofAMajority(Reading::askedAtMillis, Comparator.naturalOrder());
+  }
+
+  /** A clock was read between the question and its answer, and {@code readAt} picks one end. */
+  private OptionalLong ofAMajority(ToLongFunction<Reading> readAt, Comparator<Long> order) {
     var voters = voters();
     return voters.stream()
-        .flatMap(voter -> clockOf(voter).stream().boxed())
-        .sorted(Comparator.reverseOrder())
+        .flatMap(voter -> clockOf(voter, readAt).stream().boxed())
+        .sorted(order)
         .skip(voters.size() / 2)
         .mapToLong(Long::longValue)
         .findFirst();
   }
 
-  /** The time that a reading took to arrive is left out, so that errs on the late side. */
-  private OptionalLong clockOf(String voter) {
+  private OptionalLong clockOf(String voter, ToLongFunction<Reading> readAt) {
     if (isSelf(voter)) {
       return OptionalLong.of(loop.wallMillis());
     }
@@ -91,7 +108,7 @@ public final class AgreedClock {
     if (reading == null) {
       return OptionalLong.empty();
     }
-    long age = loop.millis() - reading.receivedAtMillis();
+    long age = loop.millis() - readAt.applyAsLong(reading);
     return age < PERIODS_OF_A_READING * loop.timings().workflow().triggerPollMillis
         ? OptionalLong.of(reading.wallMillis() + age)
         : OptionalLong.empty();
