@@ -36,6 +36,7 @@ public final class MemoryObjects implements ObjectStore {
   private int maxDelayMillis = 20;
   private double failureRate;
   private boolean full;
+  private long capacityBytes = Long.MAX_VALUE;
 
   public MemoryObjects(Scheduler scheduler, RandomGenerator random) {
     this(scheduler, random, new Bucket());
@@ -60,6 +61,15 @@ public final class MemoryObjects implements ObjectStore {
   /** A store that is full can still be read. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** It refuses a write while it holds at least this much, as a bucket with a quota does. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    return objects.values().stream().mapToLong(content -> content.length).sum();
   }
 
   /** This very store as it is now, in a world in which nothing more is written to it. */
@@ -116,7 +126,7 @@ public final class MemoryObjects implements ObjectStore {
 
   @Override
   public boolean create(String name, byte[] content) {
-    if (full) {
+    if (full || (capacityBytes != Long.MAX_VALUE && usedBytes() >= capacityBytes)) {
       throw new Unavailable("the store is full", null);
     }
     if (!objects.containsKey(name)) {

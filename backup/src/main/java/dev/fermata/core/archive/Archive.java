@@ -41,6 +41,9 @@ public record Archive(ObjectStore store) {
 
   private static final String CUTS = "cuts";
 
+  /** Its objects are named like cuts. Each says that the cuts before that one are given up. */
+  private static final String OLDEST = "oldest";
+
   /** Each listing of a folder reads all of its names, so there must be few. */
   private static final int DELETED_AT_ONCE = 10_000;
 
@@ -133,8 +136,26 @@ public record Archive(ObjectStore store) {
    * shards.
    */
   public ArchiveCut latest() {
-    var names = store.list(CUTS, "f", 1); // A stray file, such as .DS_Store, is no cut.
-    return orStandIn(lastFrom(names.isEmpty() ? 0 : numberOf(names.getFirst()), Integer.MAX_VALUE));
+    return orStandIn(lastFrom(highestIn(CUTS), Integer.MAX_VALUE));
+  }
+
+  private long highestIn(String folder) {
+    var names = store.list(folder, "f", 1); // A stray file, such as .DS_Store, has no number.
+    return names.isEmpty() ? 0 : numberOf(names.getFirst());
+  }
+
+  /** Records the oldest cut that is kept, while no new cut can be written to name it. */
+  void giveUpBefore(long oldest) {
+    if (highestIn(OLDEST) < oldest) {
+      write(OLDEST + "/" + descending(oldest), ArchiveCut.newBuilder().setOldest(oldest).build());
+      var _ = deleteNumbersBelow(OLDEST, oldest);
+    }
+  }
+
+  /** The cut, with the oldest one raised by what has been given up since it was written. */
+  ArchiveCut withOldestKept(ArchiveCut cut) {
+    long oldest = Math.min(highestIn(OLDEST), cut.getNumber());
+    return oldest > cut.getOldest() ? cut.toBuilder().setOldest(oldest).build() : cut;
   }
 
   /** The same without a listing, given the number of a recent cut. */
@@ -174,7 +195,7 @@ public record Archive(ObjectStore store) {
   }
 
   private ArchiveCut orStandIn(long number) {
-    var sound = number == 0 ? ArchiveCut.getDefaultInstance() : soundUpTo(number);
+    var sound = number == 0 ? ArchiveCut.getDefaultInstance() : withOldestKept(soundUpTo(number));
     return sound.getNumber() == number
         ? sound
         : sound.toBuilder().setNumber(number).clearShards().build();
@@ -219,7 +240,7 @@ public record Archive(ObjectStore store) {
 
   /** The cut itself, or the last sound one before it if it only ends the archive, or is damaged. */
   public ArchiveCut restorable(ArchiveCut cut) {
-    return cut.getShardsCount() > 0 || !cut.hasManifest() ? cut : soundUpTo(cut.getNumber() - 1);
+    return cut.getShardsCount() > 0 || !cut.hasManifest() ? cut : withOldestKept(soundUpTo(cut.getNumber() - 1));
   }
 
   /** Bisects the sound cuts that are kept for the last one that passes. Null if none does. */
@@ -296,7 +317,11 @@ public record Archive(ObjectStore store) {
 
   /** The same for the cuts before this one. */
   boolean pruneCuts(long kept) {
-    return delete(CUTS, descending(kept), name -> numberOf(name) > 0 && numberOf(name) < kept);
+    return deleteNumbersBelow(CUTS, kept);
+  }
+
+  private boolean deleteNumbersBelow(String folder, long kept) {
+    return delete(folder, descending(kept), name -> numberOf(name) > 0 && numberOf(name) < kept);
   }
 
   private boolean deleteBefore(String folder, String kept) {
