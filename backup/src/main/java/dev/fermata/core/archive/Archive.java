@@ -240,7 +240,9 @@ public record Archive(ObjectStore store) {
 
   /** The cut itself, or the last sound one before it if it only ends the archive, or is damaged. */
   public ArchiveCut restorable(ArchiveCut cut) {
-    return cut.getShardsCount() > 0 || !cut.hasManifest() ? cut : withOldestKept(soundUpTo(cut.getNumber() - 1));
+    return cut.getShardsCount() > 0 || !cut.hasManifest()
+        ? cut
+        : withOldestKept(soundUpTo(cut.getNumber() - 1));
   }
 
   /** Bisects the sound cuts that are kept for the last one that passes. Null if none does. */

@@ -237,7 +237,8 @@ public final class ArchiveLeader {
       boolean same = known.getSettingsSince() == mark.getSettingsSince();
       mark.setWrittenCut(Math.max(same ? known.getWrittenCut() : 0, request.getNumber() - 1));
       if (mark.getWallMillis() == 0) {
-        mark.setWallMillis(StoredMark.isRunning(known) ? known.getWallMillis() : request.getWallMillis());
+        mark.setWallMillis(
+            StoredMark.isRunning(known) ? known.getWallMillis() : request.getWallMillis());
       }
       if (!request.hasPrevious()
           && known.getFirstImage().getSettingsSince() == mark.getSettingsSince()) {

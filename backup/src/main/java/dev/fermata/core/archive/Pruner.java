@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * that is needed, the next cut names it, and the next pass deletes what is older. But no cut can be
  * written to a full store, so during a stall a pass does not wait for one.
  *
- * <p>Invariant: nothing is deleted that is needed by the latest cut, or by any within the retention.
+ * <p>Invariant: nothing is deleted that is needed by the latest cut, or by any within the
+ * retention.
  *
  * <p>Invariant: a cut is deleted only once the archive says that it is given up. So are images and
  * logs, unless the store refuses to record that.
