@@ -10,4 +10,6 @@
 
 **Tests.** `LogMemoryTest`. The exit code has no test.
 
+**Rerun.** The tester's script passed on seven cores, after 2,414 MB. On four cores it also passes without the fix.
+
 **Cost.** Once the share is spent, a follower applies entries itself where it would have taken a diff, and saves more often.

@@ -10,4 +10,6 @@
 
 **Tests.** `LogMemoryTest.aStartAppliesOnlyWhatFitsAndTheRestAfterASave`, which applied 139 entries at the start without the fix, and `aGroupWhoseReplicasAllStartOnLongLogsGetsALeader`. The simulation's small settings now have a small share, so its seeds take this path.
 
+**Rerun.** The tester's script passed on seven cores, after ten million tuples. On four cores it failed without the fix, with SIGKILL and with SIGTERM.
+
 **Cost.** A replica that starts on a long log cannot lead until it has applied all of it, with saves between.

@@ -11,4 +11,6 @@ Small calls in flight were bounded only for each shard and service, and are now 
 
 **Tests.** `GivenUpCallsTest` and `HttpCallTransportTest.aRequestThatIsTakenBackEndsAndFreesItsConnection`. The older tests counted calls at the home, where they did end.
 
+**Rerun.** The tester's script for the heap and the one for the sockets both passed on four cores. I did not run them there without the fix.
+
 **Cost.** Each pushed call enters and leaves two sets on its lane. A workflow whose requests stay open for over a second causes a confirmed read after 1, 3, 7, 15 and 31 s, and then every 16 s. With 1.6 GB of heap, a node's homes send one service about 16,000 calls at once.

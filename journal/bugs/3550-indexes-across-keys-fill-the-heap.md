@@ -15,4 +15,6 @@ A description is charged 16 times its stored size and not 4, also for the indexe
 
 **Tests.** `ChannelMemoryTest.theIndexesAcrossKeysAreLoadedOnDemandAndLeaveTheirCache` and `SnapshotsTest.aLookUpGetsAnIndexOnlyIfItHasMuchToExamine`.
 
+**Rerun.** The tester's script passed, with all 2,048 reads. I did not start a node on a folder that release 0.6 had filled in that way.
+
 **Cost.** A write to an indexed name whose description has left the cache reads one more record.

@@ -19,4 +19,6 @@
 
 **Tests.** `MadeUpTokensTest` and `ManyNamespacesTest`. The fuzzers check for crashes, and none counts what a refused request leaves behind.
 
+**Rerun.** The tester's script passed, with 700,000 tokens.
+
 **Cost.** One look-up in a set for each answer outside the default namespace. With over 256 namespaces on a lane, a run whose team was dropped charges its time to the old team's share until it leaves memory.

@@ -12,4 +12,6 @@
 
 **Test.** `SortedInboxTest.oneNamespacesListsTakeNoPlaceFromAnothers`.
 
+**Rerun.** The tester's script passed. The slowest of 46 lists took 2.8 s.
+
 **Cost.** None on the path of a workflow. A write now looks only at its own namespace's lists.

@@ -12,4 +12,6 @@
 
 **Tests.** `BindingTest.aTypeThatDoublesAtEachLevelIsRefused` and `StuckLanesTest`. No test stops a lane of a real node.
 
+**Rerun.** The tester's script passed.
+
 **Cost.** Resolving a generic type counts its parts.

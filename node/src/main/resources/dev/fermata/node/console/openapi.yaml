@@ -1290,9 +1290,10 @@ paths:
     x-scope: neutral
     get:
       operationId: live
-      summary: Whether the process answers
+      summary: Whether the process answers, and none of its lanes is stuck
       responses:
         '200': { $ref: '#/components/responses/Healthy' }
+        default: { $ref: '#/components/responses/Problem' }
 
   /health/ready:
     x-scope: neutral
