@@ -21,7 +21,7 @@ A log of over 128 MiB also holds a reserve of an eighth of its size, up to 192 M
 
 **Tests.** `DiskBudgetTest` has 16 shards on one simulated disk, and the planted bug `each-log-has-the-disk` shows that it fails with the old rule. `LogReserveTest` opens and trims a log on a disk that reports no room.
 
-On real nodes, a log of 754 MB was kept for a stopped node when another file filled the disk, and the node exited with 74. With no byte free it started again, was ready after 8 s with 465 MB free, and committed. The script that showed the bug passes for a stopped node.
+On real nodes, a log of 754 MB was kept for a stopped node when another file filled the disk, and the node exited with 74. With no byte free it started again, was ready after 8 s with 465 MB free, and committed. The script that showed the bug passes, for a stopped node and for an archive.
 
 **Cost.** The reserve's room, and writing it once. A node whose logs are larger than its spare room keeps less of them, down to 1 MiB for each group, so a replica that returns needs a copy sooner.
 
