@@ -19,7 +19,7 @@ A log of over 128 MiB also holds a reserve of an eighth of its size, up to 192 M
 | A reserve of a fixed size | Every small node would write it at its first start. |
 | **A reserve that grows with the log** | Chosen. A node whose disk is full of its own log has one. |
 
-**Tests.** `DiskBudgetTest` has 16 shards on one simulated disk, and the planted bug `each-log-has-the-disk` shows that it fails with the old rule. `LogReserveTest` opens and trims a log on a disk that reports no room.
+**Tests.** `DiskBudgetTest` has 16 shards on one simulated disk, and the planted bug `each-log-has-the-disk` shows that it fails with the old rule. At first it did not, since a simulated disk frees its room at once, so the test now demands that a fifth of the room stays. `LogReserveTest` opens and trims a log on a disk that reports no room.
 
 On real nodes, a log of 754 MB was kept for a stopped node when another file filled the disk, and the node exited with 74. With no byte free it started again, was ready after 8 s with 465 MB free, and committed. The script that showed the bug passes, for a stopped node and for an archive.
 

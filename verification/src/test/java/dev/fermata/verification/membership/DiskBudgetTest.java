@@ -50,7 +50,8 @@ class DiskBudgetTest {
     for (int step = 0; step < 1_500; step++) {
       takeWhatIsNotThere(step);
       fleet.scheduler.runFor(20);
-      assertThat(disk.usedBytes()).as("bytes on the disk after step %d", step).isLessThan(capacity);
+      // A real disk frees nothing at first when its log is trimmed, so some room must stay.
+      assertThat(capacity - disk.usedBytes()).as("at step %d", step).isGreaterThan(ROOM_BYTES / 5);
     }
     assertThat((long) commits * BALLAST.length()).isGreaterThan(ROOM_BYTES);
 
