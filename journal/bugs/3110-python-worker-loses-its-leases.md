@@ -14,7 +14,7 @@ The first heartbeat of each call comes at a random time, so they stay apart. At 
 
 ## Test
 
-No test in the project, since the result depends on the machine's speed.
+No test in the project, since the result depends on the machine's speed. The one rerun of the review's script was cut short and gave no verdict, so this fix is not confirmed.
 
 ## Cost
 
