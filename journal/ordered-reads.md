@@ -111,3 +111,11 @@ The smallest inbox became slower. It is measured first, so the new code may not 
 - An index that nobody uses stays until its place is wanted, and one across keys costs each put a write until then.
 - An order has one field. A range on another field is only a filter.
 - An inbox's first page still reads the whole list, and so does the first after a failover or ten idle minutes.
+
+## Each indexed page against a scan
+
+A range and an equality are each stated twice: as a test in `Patterns`, and as a run of entries in `SortedIndex`. An index that skips a row only makes a page short, and only one load of the simulation compared pages with a history.
+So with `Budgets.checksIndexes`, `IndexCheck` compares all that the index lists from a page's first row on with a scan that uses no index, for reads and for finds.
+
+The simulation turns it on where the budgets are tiny and tasks take no time, which is about four runs in nine. Elsewhere its scans would be charged as the node's work.
+The planted bug `index-skips-its-bound` is such a skipped row.

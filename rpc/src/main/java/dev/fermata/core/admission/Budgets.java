@@ -13,6 +13,9 @@ package dev.fermata.core.admission;
  * @param sliceBytes how many bytes of them, beyond the first
  * @param readBytes the memory that the open reads of a lane may hold
  * @param heapBytes the heap of the whole node, which its {@link MemoryBudget} divides
+ * @param checksIndexes whether each page of a sorted index is compared with a scan of all its
+ *     tuples. That finds an index which skips a row, but takes away all bounds, so it is for
+ *     simulations. See journal/ordered-reads.md
  */
 public record Budgets(
     int minLimit,
@@ -22,7 +25,8 @@ public record Budgets(
     int sliceTuples,
     int sliceBytes,
     long readBytes,
-    long heapBytes) {
+    long heapBytes,
+    boolean checksIndexes) {
   private static final long USUAL_HEAP_BYTES = 3L << 30;
 
   public static final Budgets DEFAULT =
@@ -50,11 +54,33 @@ public record Budgets(
         sliceTuples,
         sliceBytes,
         readBytes,
-        USUAL_HEAP_BYTES);
+        USUAL_HEAP_BYTES,
+        false);
   }
 
   public Budgets withHeapBytes(long bytes) {
     return new Budgets(
-        minLimit, idleLimit, maxLimit, queueBytes, sliceTuples, sliceBytes, readBytes, bytes);
+        minLimit,
+        idleLimit,
+        maxLimit,
+        queueBytes,
+        sliceTuples,
+        sliceBytes,
+        readBytes,
+        bytes,
+        checksIndexes);
+  }
+
+  public Budgets checkingIndexes() {
+    return new Budgets(
+        minLimit,
+        idleLimit,
+        maxLimit,
+        queueBytes,
+        sliceTuples,
+        sliceBytes,
+        readBytes,
+        heapBytes,
+        true);
   }
 }

@@ -55,6 +55,10 @@ public final class TicketTable {
     ownsKey = keys;
   }
 
+  public boolean owns(String key) {
+    return ownsKey.test(key);
+  }
+
   public long live() {
     return live;
   }

@@ -117,9 +117,14 @@ final class MatchFinder {
     var matches = Patterns.matcher(pattern);
     var page = new FoundPage(find);
     var slice = slice();
+    var query = Query.newBuilder().setPattern(pattern).build();
+    var from = RowId.ofCursor(find.getAfter());
+    if (budgets.checksIndexes()) {
+      IndexCheck.run(space, query, from);
+    }
     space.channels.sorted.visit(
-        Query.newBuilder().setPattern(pattern).build(),
-        RowId.ofCursor(find.getAfter()),
+        query,
+        from,
         Math.clamp(find.getCopies() + 1, 1, budgets.sliceTuples()),
         (row, stored) -> {
           if (page.isFull() || slice.isUsedUp()) {

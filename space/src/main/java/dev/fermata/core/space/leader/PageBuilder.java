@@ -158,6 +158,9 @@ final class PageBuilder {
     if (read.getChangedOnly()) {
       return fillChanged();
     } else if (ordering != null || (query.getEveryKey() && space.channels.sorted.canList(query))) {
+      if (budgets.checksIndexes()) {
+        IndexCheck.run(space, query, from);
+      }
       space.channels.sorted.visit(
           query,
           from,

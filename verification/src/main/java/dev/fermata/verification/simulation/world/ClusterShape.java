@@ -119,7 +119,14 @@ public record ClusterShape(
    * In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a
    * handful of workflows often fill the heap too.
    */
+  /** Indexes are checked unless the run has the real budgets, or times the work of the store. */
   public Budgets budgets() {
+    var budgets = sizedBudgets();
+    boolean isRealistic = microsPerTask() > 0 || budgets.equals(Budgets.DEFAULT);
+    return isRealistic ? budgets : budgets.checkingIndexes();
+  }
+
+  private Budgets sizedBudgets() {
     var budgets = laneBudgets();
     return switch (budgets.equals(Budgets.DEFAULT) ? 0 : (shards + workers + replicas / 2) % 4) {
       case 1 -> budgets.withHeapBytes(64 << 10);
