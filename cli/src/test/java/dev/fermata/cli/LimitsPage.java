@@ -145,6 +145,10 @@ final class LimitsPage {
                       ComparisonCost.MAX_COMPARISONS,
                       TOO_COSTLY),
                   count(
+                      "Channel names that have indexes across keys on one shard",
+                      SortedTuples.MAX_NAMES,
+                      "Another name loses its indexes, or the read scans"),
+                  count(
                       "Fields of a channel that keep their index for good",
                       ExtraIndex.PLACES,
                       "As many more fields share indexes in turn, and the channel is scanned for a field that has none"),

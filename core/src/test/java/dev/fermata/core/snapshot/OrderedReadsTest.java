@@ -14,6 +14,7 @@ import dev.fermata.core.schema.Part;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Row;
+import dev.fermata.core.space.channel.SortedTuples;
 import dev.fermata.core.space.leader.Messages;
 import dev.fermata.core.space.leader.SpaceHarness;
 import dev.fermata.core.tuple.ClientQueries;
@@ -340,6 +341,77 @@ class OrderedReadsTest {
     assertThat(read(rig, query("t", null, null, "-n"), 3, null).results().getFirst())
         .map(Row::getKey)
         .containsExactly("59", "58", "57");
+  }
+
+  @Test
+  void aShardsIndexesAcrossKeysGoToTheNamesInUseAndAreSharedAmongNamespaces() {
+    var rig = new SpaceHarness(1, 1, Messages.slicesOf(2));
+    IntFunction<Query> ofName = n -> query("t" + n, null, null, "n");
+    for (int n = 0; n <= SortedTuples.MAX_NAMES; n++) {
+      putFive(rig, "t" + n);
+    }
+    var guest = Namespace.named("guest").stored("t");
+    putFive(rig, guest);
+    for (int n = 0; n <= SortedTuples.MAX_NAMES; n++) {
+      var _ = read(rig, ofName.apply(n), 1, null);
+    }
+    rig.loop.runFor(15_000);
+    var late = ofName.apply(SortedTuples.MAX_NAMES);
+    assertThat(rig.hasSortedIndex(0, ofName.apply(0))).isTrue();
+    assertThat(getsIndex(rig, late)).as("while all others are in use").isFalse();
+
+    var ofGuest = late.toBuilder();
+    ofGuest.getPatternBuilder().getChannelBuilder().setName(guest);
+    assertThat(getsIndex(rig, ofGuest.build())).as("in another namespace").isTrue();
+    assertThat(rig.hasSortedIndex(0, ofName.apply(0))).isFalse();
+    rig.loop.runFor(61_000);
+    rig.failOver(0);
+    assertThat(getsIndex(rig, late)).as("once the others are idle").isTrue();
+
+    rig.save();
+    var entries = new ArrayList<byte[]>();
+    rig.store(0).scan(Key.of(0x19).bytes(), Key.of(0x19).end(), (key, _) -> entries.add(key));
+    assertThat(entries).hasSize(5 * SortedTuples.MAX_NAMES);
+  }
+
+  @Test
+  void aNameThatIsReadWhileItLosesItsIndexesDoesNotBuildAgainstThatForEver() {
+    var rig = new SpaceHarness(1, 1, Messages.slicesOf(2));
+    var ofVictim = List.of(query("t0", null, null, "n"), query("t0", null, null, "-n"));
+    for (int n = 0; n <= SortedTuples.MAX_NAMES; n++) {
+      putFive(rig, "t" + n);
+    }
+    var puts = IntStream.range(5, 99).mapToObj(n -> Messages.delta("t0/k", "{'n':" + n + "}", 1));
+    rig.commitNow(puts.toList());
+    ofVictim.forEach(it -> read(rig, it, 1, null));
+    IntStream.range(1, SortedTuples.MAX_NAMES)
+        .forEach(n -> read(rig, query("t" + n, null, null, "n"), 1, null));
+    rig.loop.runFor(90_000);
+    var late = query("t" + SortedTuples.MAX_NAMES, null, null, "n");
+
+    var _ = read(rig, late, 1, null);
+    rig.loop.runFor(10);
+    ofVictim.reversed().forEach(it -> assertThat(readAll(rig, it, 99)).hasSize(99));
+    rig.loop.runFor(10_000);
+    long settled = rig.store(0).work();
+    rig.loop.runFor(1_000);
+
+    assertThat(rig.hasSortedIndex(0, late)).isTrue();
+    assertThat(rig.store(0).work()).isEqualTo(settled);
+  }
+
+  private static void putFive(SpaceHarness rig, String name) {
+    var puts = IntStream.range(0, 5).mapToObj(n -> Messages.delta("t/k" + n, "{'n':" + n + "}", 1));
+    rig.commitNow(
+        puts.map(it -> it.toBuilder().setChannel(it.getChannel().toBuilder().setName(name)).build())
+            .toList());
+  }
+
+  private static boolean getsIndex(SpaceHarness rig, Query query) {
+    var scanned = readAll(rig, query, 9);
+    rig.loop.runFor(1_000);
+    assertThat(readAll(rig, query, 9)).hasSize(5).isEqualTo(scanned);
+    return rig.hasSortedIndex(0, query);
   }
 
   @Test

@@ -131,6 +131,15 @@ final class SortedIndexes {
     }
   }
 
+  /** Takes one step in deleting the last index. The others keep their places meanwhile. */
+  void shrink(Slice slice) {
+    var last = places.removeLast();
+    var former = last.former == null ? last.index : last.former;
+    if (!former.clear(slice)) {
+      places.add(new Place(last.index, former, RowId.firstOf("")));
+    }
+  }
+
   private int placeFor(SortedStep step) {
     int at = fields().indexOf(step.getFields());
     boolean supersedes = step.getSupersedes() && fields().contains(step.getReplaces());

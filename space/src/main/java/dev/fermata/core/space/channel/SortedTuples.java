@@ -19,12 +19,13 @@ import dev.fermata.core.tuple.Ordering;
 import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.RowId;
 import dev.fermata.core.tuple.TupleName;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public final class SortedTuples {
   public static final int PLACES = SortedIndexes.PLACES;
 
   /** The names with indexes across keys stay in memory, so only this many get any. */
-  private static final int MAX_NAMES = 1_024;
+  public static final int MAX_NAMES = 1_024;
 
   private static final int CACHES_IN_THAT_OF_CHANNELS = 8;
 
@@ -58,7 +59,7 @@ public final class SortedTuples {
 
   private final Store store;
   private final Channels channels;
-  private final Set<String> indexedNames = new HashSet<>();
+  private final SortedSet<String> indexedNames = new TreeSet<>();
 
   /** The indexes of the names that were used last. Their records are always up to date. */
   private final SequencedMap<String, SortedIndexes> cached = new LinkedHashMap<>(16, 0.75f, true);
@@ -134,11 +135,18 @@ public final class SortedTuples {
     return indexes == null ? List.of() : indexes.fields();
   }
 
+  /** The names that have indexes across keys, in the same order on every replica. */
+  public SortedSet<String> indexedNames() {
+    return Collections.unmodifiableSortedSet(indexedNames);
+  }
+
   /** Whether this step would do anything. */
   public boolean lacks(ExtendIndex step) {
     var indexes = indexesOf(step.getChannel(), step.getSorted().getEveryKey());
     return indexes == null
-        ? step.getSorted().getEveryKey() && indexedNames.size() < MAX_NAMES
+        ? step.getSorted().getEveryKey()
+            && (indexedNames.size() < MAX_NAMES
+                || indexedNames.contains(step.getSorted().getEvicts()))
         : indexes.lacks(step.getSorted());
   }
 
@@ -147,8 +155,30 @@ public final class SortedTuples {
       return;
     }
     var name = step.getChannel().getName();
+    if (!indexedNames.contains(name) && indexedNames.size() >= MAX_NAMES) {
+      evict(step.getSorted().getEvicts(), slice);
+      if (indexedNames.size() >= MAX_NAMES) {
+        return; // Otherwise the name takes the room at once, before another can.
+      }
+    }
     var indexes = indexedNames.add(name) ? open(name, List.of()) : requireNonNull(acrossKeys(name));
     indexes.extend(step.getSorted(), (from, visitor) -> visitEveryKey(name, from, visitor), slice);
+    save(name, indexes);
+  }
+
+  private void evict(String name, Slice slice) {
+    var indexes = requireNonNull(acrossKeys(name));
+    indexes.shrink(slice);
+    if (indexes.isEmpty()) {
+      indexedNames.remove(name);
+      cached.remove(name);
+      store.delete(Tables.NAMES_WITH_INDEXES.and(name).bytes());
+    } else {
+      save(name, indexes);
+    }
+  }
+
+  private void save(String name, SortedIndexes indexes) {
     var record = StoredSortedIndexes.newBuilder().addAllIndexes(indexes.records()).build();
     store.put(Tables.NAMES_WITH_INDEXES.and(name).bytes(), record.toByteArray());
     cache(name, indexes);

@@ -150,7 +150,15 @@ final class Indexer {
     if (step == null || (forRead && queued != null && queued.size() >= SortedTuples.PLACES)) {
       return null;
     }
-    return build(() -> channels.sorted.lacks(step) ? step : null);
+    return build(() -> channels.sorted.lacks(step) && !isBeingEvicted(step) ? step : null);
+  }
+
+  /** Whether another build deletes this name's indexes. The two would undo each other for ever. */
+  private boolean isBeingEvicted(ExtendIndex step) {
+    return step.getSorted().getEveryKey()
+        && builds.values().stream()
+            .flatMap(it -> it.keySet().stream())
+            .anyMatch(it -> it.getSorted().getEvicts().equals(step.getChannel().getName()));
   }
 
   private @Nullable Build buildIndexOf(Pattern pattern) {

@@ -25,6 +25,7 @@ final class SortedPlaces {
 
   private final SortedTuples sorted;
   private final DeadlineQueue deadlines;
+  private final IndexedNames names;
 
   /** When each index was last used, by the digest of its step. */
   private final SequencedMap<ByteString, Long> usedAt = new LinkedHashMap<>();
@@ -32,9 +33,13 @@ final class SortedPlaces {
   SortedPlaces(SortedTuples sorted, DeadlineQueue deadlines) {
     this.sorted = sorted;
     this.deadlines = deadlines;
+    this.names = new IndexedNames(sorted, deadlines);
   }
 
   void use(Query query) {
+    if (query.getEveryKey()) {
+      names.use(query.getPattern().getChannel().getName());
+    }
     usedAt.putLast(digestOf(SortedTuples.stepFor(query)), deadlines.millis());
     if (usedAt.size() > MAX_REMEMBERED) {
       usedAt.pollFirstEntry();
@@ -53,6 +58,12 @@ final class SortedPlaces {
       return superseding;
     } else if (sorted.lacks(step)) {
       return step;
+    } else if (query.getEveryKey() && sorted.rivalsOf(step).isEmpty()) {
+      return names
+          .victimFor(step.getChannel().getName())
+          .map(name -> step.toBuilder().setSorted(step.getSorted().toBuilder().setEvicts(name)))
+          .map(ExtendIndex.Builder::build)
+          .orElse(null);
     }
     long idleSince = deadlines.millis() - ShardTimings.IDLE_INDEX_MILLIS;
     return sorted.rivalsOf(step).stream()
