@@ -104,7 +104,7 @@ public final class DeedGate {
    * shard has all calls handed back, since its last backup must have them as unsent.
    */
   void tick() {
-    if (host.isReadOnly()) {
+    if (!host.isOpen()) {
       paced.values().forEach(sharing -> sharing.forEach(waiter -> answer(waiter, false)));
       paced.clear();
     }

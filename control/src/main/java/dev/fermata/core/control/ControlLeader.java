@@ -108,12 +108,15 @@ final class ControlLeader implements Server {
   }
 
   private void askForPermits(PermitRequest request, Consumer<ControlResponse> reply) {
-    permitDesks
-        .computeIfAbsent(
-            request.getService(), name -> new PermitDesk(name, () -> view, loop, electedAtMillis))
+    deskOf(request.getService())
         .ask(
             request,
             permits -> reply.accept(ControlResponse.newBuilder().setPermits(permits).build()));
+  }
+
+  private PermitDesk deskOf(String service) {
+    return permitDesks.computeIfAbsent(
+        service, name -> new PermitDesk(name, () -> view, loop, electedAtMillis));
   }
 
   private ControlResponse viewUnless(long known) {
@@ -237,7 +240,11 @@ final class ControlLeader implements Server {
     log.propose(
         ControlCommand.newBuilder().setNext(next).build(),
         applied -> {
+          var before = view;
           view = applied;
+          applied.getServiceLimitsMap().keySet().stream()
+              .filter(service -> PermitDesk.lacksReportsAfter(before, applied, service))
+              .forEach(service -> deskOf(service).awaitReports());
           revising = false;
           planIsDue = true;
           heartbeats.answerAll();

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.PermitRequest;
 import dev.fermata.core.schema.View;
 import dev.fermata.core.service.ServiceLimits;
@@ -48,6 +49,9 @@ final class PermitDesk {
   private final Map<Integer, Home> homes = new HashMap<>();
   private final SequencedSet<Home> line = new LinkedHashSet<>();
 
+  /** When the view last changed in a way that leaves calls unreported. */
+  private long changedAt = Long.MIN_VALUE / 2;
+
   /** When the last batch was due, and its size. */
   private double lastAt;
 
@@ -82,6 +86,33 @@ final class PermitDesk {
       home.answer(0);
     }
     grant();
+  }
+
+  /**
+   * Whether a change of the view leaves calls in flight that no report has: their homes had shares
+   * of the limit until now, or they have moved to a new shard.
+   */
+  static boolean lacksReportsAfter(View before, View after, String service) {
+    return ServiceLimits.isIndivisible(after, service)
+        && before.containsServices(service)
+        && (!ServiceLimits.isIndivisible(before, service)
+            || Groups.shardCount(before) != Groups.shardCount(after));
+  }
+
+  /** Gives no place until every home has reported its calls, or has had the time to. */
+  void awaitReports() {
+    changedAt = loop.millis();
+  }
+
+  private boolean awaitsReports(long now) {
+    if (now - changedAt >= ControlTimings.PERMIT_LEASE_MILLIS) {
+      return false;
+    }
+    int shards = Groups.shardCount(view.get());
+    return homes.values().stream()
+            .filter(home -> home.heardAt >= changedAt && home.asked.getShards() == shards)
+            .count()
+        < shards;
   }
 
   void close() {
@@ -136,7 +167,7 @@ final class PermitDesk {
   private long room(long now) {
     if (!ServiceLimits.isIndivisible(view.get(), service)) {
       return Long.MAX_VALUE;
-    } else if (now - electedAt < ControlTimings.PERMIT_LEASE_MILLIS) {
+    } else if (now - electedAt < ControlTimings.PERMIT_LEASE_MILLIS || awaitsReports(now)) {
       return 0;
     }
     return view.get().getServiceLimitsOrThrow(service)

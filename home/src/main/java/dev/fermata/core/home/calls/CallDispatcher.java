@@ -64,6 +64,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private final int shard;
   private final Map<String, ServiceCalls> services = new LinkedHashMap<>();
   private boolean dispatchIsDue;
+  private boolean readOnly;
   private boolean closed;
 
   public CallDispatcher(
@@ -197,10 +198,21 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   @Override
   public void tick() {
+    readOnly = false;
     polls.tick();
     services.values().forEach(ServiceCalls::tick);
     services.values().removeIf(ServiceCalls::isLongUnused);
     dispatch();
+  }
+
+  /**
+   * Replaces {@link #tick} while no call may be granted. Nothing is offered meanwhile, or all those
+   * calls would leave at once afterwards.
+   */
+  public void tickReadOnly() {
+    readOnly = true;
+    polls.tick();
+    services.values().forEach(ServiceCalls::tickReadOnly);
   }
 
   @Override
@@ -304,7 +316,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   private void dispatch() {
-    if (closed) {
+    if (closed || readOnly) {
       return;
     }
     var wakes = new LinkedHashMap<String, Wake.Builder>();

@@ -73,11 +73,14 @@ final class Permits {
   /** Asks for permits or reports calls, unless the control group's leader knows enough. */
   void update(int due, int inFlight, PermitRequest.Ending ending) {
     int wanted = left > 0 ? 0 : due;
-    int counted = ServiceLimits.isIndivisible(router.view(), request.getService()) ? inFlight : 0;
+    boolean counts = ServiceLimits.isIndivisible(router.view(), request.getService());
+    int counted = counts ? inFlight : 0;
+    int shards = counts ? Groups.shardCount(router.view()) : 0;
     boolean isOld = loop.millis() - askedAt >= ControlTimings.PERMIT_RENEWAL_MILLIS;
     boolean isNews =
         ending != request.getEnding()
             || counted != request.getInFlight()
+            || shards != request.getShards()
             || (wanted > 0 && request.getWanted() == 0);
     boolean matters =
         wanted + counted + request.getWanted() > 0 || ending != PermitRequest.Ending.NONE;
@@ -91,6 +94,7 @@ final class Permits {
           .setSerial(request.getSerial() + 1)
           .setWanted(wanted)
           .setInFlight(counted)
+          .setShards(shards)
           .setEnding(ending);
       open =
           router.ask(

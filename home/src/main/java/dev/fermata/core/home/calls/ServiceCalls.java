@@ -305,9 +305,28 @@ final class ServiceCalls {
     }
     if (permits.areNeeded()) {
       permits.update(
-          Math.min(MAX_OFFERS, permitsWanted() + releases.size()),
-          Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size(),
-          ending());
+          Math.min(MAX_OFFERS, permitsWanted() + releases.size()), takenPlaces(), ending());
+    }
+  }
+
+  private int takenPlaces() {
+    return Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size();
+  }
+
+  /**
+   * Keeps its places in the limit, and wants no more. Nothing lapses, since the claim of an offer
+   * waits for the mode to end. The releases need no turn, since a closed shard lets no call go.
+   */
+  void tickReadOnly() {
+    while (!releases.isEmpty()) {
+      loop.soon(releases.remove());
+    }
+    offers.replaceAll((_, offer) -> new Offer(offer.section, loop.millis()));
+    keptPlaces.replaceAll((_, _) -> loop.millis());
+    if (permits.areNeeded()) {
+      boolean owesAnEnding = needsPlaceForEnding();
+      permits.update(
+          0, takenPlaces(), owesAnEnding ? PermitRequest.Ending.OWED : PermitRequest.Ending.NONE);
     }
   }
 

@@ -233,6 +233,7 @@ public final class HomeLeader implements Home.Listener {
     coordinator.tick(loop.millis());
     coordinator.forgetSettled();
     longPolls.tick();
+    dispatcher.tickReadOnly();
   }
 
   /** See {@link CallSenderMonitor#takeBackHeldLeases}. */
