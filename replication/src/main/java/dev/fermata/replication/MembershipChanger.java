@@ -4,6 +4,7 @@ import static io.microraft.MembershipChangeMode.ADD_LEARNER;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.replication.host.Host;
 import dev.fermata.replication.host.ReplicaEvent;
 import dev.fermata.replication.host.Rule;
@@ -266,7 +267,8 @@ final class MembershipChanger {
 
   private Optional<Step> promote() {
     return learners().stream()
-        .filter(learner -> (isFit(learner) || mayVoteAtOnce(learner)) && mayGrow())
+        .filter(learner -> (canVote(learner) || mayVoteAtOnce(learner)) && suitsRelease(learner))
+        .filter(_ -> mayGrow())
         .findFirst()
         .map(learner -> new Step(learner, ADD_OR_PROMOTE_TO_FOLLOWER));
   }
@@ -277,7 +279,24 @@ final class MembershipChanger {
    */
   private boolean mayVoteAtOnce(String learner) {
     FollowerProgress follower = leadership.follower(learner);
-    return engine.voters().size() == 2 && follower.proven && follower.isSound(host);
+    return engine.voters().size() == 2
+        && follower.proven
+        && (follower.isSound(host) || (follower.isUp(host) && isOutdated(learner)));
+  }
+
+  /**
+   * A node of an earlier release may become a voter only if most voters will still be of the
+   * group's release. Otherwise the loss of one could leave nobody to lead.
+   */
+  private boolean suitsRelease(String learner) {
+    return !isOutdated(learner)
+        || 2 * target.stream().filter(this::isOutdated).count() < target.size();
+  }
+
+  /** Such a node stores the log and votes, but it has no state, and says that it is repairing. */
+  private boolean isOutdated(String node) {
+    return !node.equals(host.self)
+        && Formats.named(leadership.follower(node).format) < guard.owner.format();
   }
 
   /**
@@ -329,7 +348,8 @@ final class MembershipChanger {
       return engine.voters().size() > 5;
     }
     return someVoterWaits()
-        || (!learners().isEmpty() && learners().stream().allMatch(this::isNear));
+        || (!learners().isEmpty()
+            && learners().stream().allMatch(it -> isNear(it) && suitsRelease(it)));
   }
 
   /**
@@ -364,7 +384,7 @@ final class MembershipChanger {
   private boolean keepsMajorityWithout(String leaver) {
     long fit =
         engine.voters().stream()
-            .filter(voter -> !voter.equals(leaver) && (voter.equals(host.self) || isFit(voter)))
+            .filter(voter -> !voter.equals(leaver) && (voter.equals(host.self) || canVote(voter)))
             .count();
     return fit > (engine.voters().size() - 1) / 2;
   }
@@ -378,6 +398,10 @@ final class MembershipChanger {
 
   private List<String> learners() {
     return engine.members().getLearnersList();
+  }
+
+  private boolean canVote(String node) {
+    return isFit(node) || (isNear(node) && leadership.follower(node).proven && isOutdated(node));
   }
 
   private boolean isFit(String node) {

@@ -9,8 +9,8 @@ import java.util.Optional;
  * Numbers the formats of all that nodes store and send, so that a cluster can be upgraded one node
  * at a time. A build writes one format, {@link #NEWEST}, and reads all earlier ones.
  *
- * <p><b>Commands, stored bytes and journals</b> may change freely with a new format. Each group has
- * a format in its log, and only builds of that format lead it or run its workflows. Once a majority
+ * <p><b>Commands, stored bytes and journals</b> may change with a new format. Each group has a
+ * format in its log, and only builds of that format lead it or run its workflows. Once a majority
  * of its voters run the later build, that build raises the group, for good. So no build interprets
  * what a later one has logged. An old command must still have its old result: convert it where it
  * is parsed.
@@ -23,6 +23,12 @@ import java.util.Optional;
  *       view no longer starts under an earlier build.
  *   <li>Once every node has saved that view, the format is <i>switched on</i>.
  * </ol>
+ *
+ * <p><b>Some things are read by both builds,</b> whatever a group's format, and may only gain
+ * fields: the frames, Raft's entries, the token store's objects, a machine's marks, the archive's
+ * names and cuts, and two keys of a shard's state, {@code StoredMark} and {@code OwnedKeys}. A
+ * request that is logged whole, a trigger's JSON, an enum and the kinds of request may gain nothing
+ * until the format {@link #isOn}. CONTRIBUTING.md has the whole list.
  *
  * <p>See journal/rolling-upgrades.md.
  */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Says which releases the nodes run, where an upgrade stands, and what to do next. */
 final class UpgradeText {
@@ -74,19 +75,37 @@ final class UpgradeText {
   }
 
   private String nextStep() {
+    var old = nodes.stream().filter(node -> formatOf(node) < latest).toList();
     var down = idsOf(node -> !node.path("up").asBoolean());
     if (!down.isEmpty()) {
-      return "Next: start %s, or drain a node that is gone for good.".formatted(down);
+      return "Next: start %s, or drain a node that is gone for good.".formatted(down)
+          + (old.isEmpty() ? "" : " Its shards may first need a spare node of the new release.");
     }
-    if (groups.values().stream()
-        .anyMatch(it -> !it.has("format") || !it.path("waiting").isEmpty())) {
+    // Such a replica waits for its own upgrade, and its group does not count on it yet.
+    var awaited = old.stream().filter(this::waitsInARaisedGroup).toList();
+    if (groups.values().stream().anyMatch(it -> !it.has("format") || waitsBeside(it, awaited))) {
       return "Next: wait until every group has a leader, and no replica waits.";
     }
-    return nodes.stream()
-        .filter(node -> formatOf(node) < latest)
+    return Stream.concat(awaited.stream(), old.stream())
         .findFirst()
         .map(node -> "Next: restart %s with the new release.".formatted(node.path("id").asText()))
         .orElse("Every node runs it, and it finishes by itself in a few seconds.");
+  }
+
+  private boolean waitsInARaisedGroup(JsonNode node) {
+    var waits =
+        groups.values().stream()
+            .filter(it -> it.path("waiting").has(node.path("id").asText()))
+            .toList();
+    return !waits.isEmpty() && waits.stream().allMatch(it -> it.path("format").asInt() == latest);
+  }
+
+  private static boolean waitsBeside(JsonNode group, List<JsonNode> awaited) {
+    return group
+        .path("waiting")
+        .propertyStream()
+        .anyMatch(
+            it -> awaited.stream().noneMatch(node -> node.path("id").asText().equals(it.getKey())));
   }
 
   private String idsOf(Predicate<JsonNode> which) {

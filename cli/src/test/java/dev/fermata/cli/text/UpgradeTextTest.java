@@ -51,6 +51,17 @@ class UpgradeTextTest {
     assertThat(UpgradeText.of(cluster)).contains("Next: start n1");
   }
 
+  @Test
+  void anOldNodeThatARaisedGroupWaitsForIsNext() {
+    var cluster = cluster(12, 12, 12, 11, 11);
+    cluster.withObjectProperty("sequencer").putObject("waiting").put("n4", "to become a voter");
+
+    assertThat(UpgradeText.of(cluster)).endsWith("Next: restart n4 with the new release.\n");
+
+    cluster.withObjectProperty("sequencer").withObjectProperty("waiting").put("n1", "for a copy");
+    assertThat(UpgradeText.of(cluster)).contains("Next: wait");
+  }
+
   private static ObjectNode cluster(int ofGroups, int... ofNodes) {
     var cluster = JsonNodeFactory.instance.objectNode().put("format", 11);
     var group = cluster.putObject("sequencer").put("format", ofGroups);

@@ -2,6 +2,7 @@ package dev.fermata.core.control;
 
 import static java.util.Comparator.comparingInt;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.view.Views;
@@ -216,7 +217,10 @@ final class RebalancePlanner {
         node ->
             !layout.isFilled(node) && Views.isInService(draft.node(node)) && draft.hasRoom(node);
     return layout
-        .bestBeside(group, others, isSpare.and(node -> mayJoin(group, node)))
+        .bestBeside(
+            group,
+            others,
+            isSpare.and(node -> mayJoin(group, node) && keepsRelease(group, voter, node)))
         .filter(spare -> layout.crowding(spare, others) <= layout.crowding(voter, others));
   }
 
@@ -316,7 +320,21 @@ final class RebalancePlanner {
 
   private Optional<String> spareFor(int group, String voter) {
     return layout.bestBeside(
-        group, without(group, voter), node -> !node.equals(voter) && mayJoin(group, node));
+        group,
+        without(group, voter),
+        node -> !node.equals(voter) && mayJoin(group, node) && keepsRelease(group, voter, node));
+  }
+
+  /**
+   * A group that most voters have taken to a later release never goes back, so most must keep it.
+   */
+  private boolean keepsRelease(int group, String voter, String spare) {
+    return draft.node(spare).getMaxFormat() >= draft.node(voter).getMaxFormat()
+        || formatOf(replaced(group, voter, spare)) >= formatOf(draft.group(group).getWantedList());
+  }
+
+  private int formatOf(List<String> voters) {
+    return Formats.ofMost(voters.stream().map(draft::node).toList());
   }
 
   /**

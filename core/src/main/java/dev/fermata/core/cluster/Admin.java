@@ -489,6 +489,8 @@ public final class Admin {
     whyNotReady(
         unready -> {
           var reasons = new ArrayList<>(unready);
+          // A cluster that follows an archive takes no traffic, but its nodes are restarted too.
+          reasons.remove(Backups.RESTORING);
           // The view shows a failure only after seconds.
           jobs.router.pinger().absentGroupPeers().forEach(it -> reasons.add(it + " takes no work"));
           reasons.addAll(jobs.nodeState.whyNotSettled(jobs.loop.millis()));

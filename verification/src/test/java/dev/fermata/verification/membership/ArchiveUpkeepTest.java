@@ -45,6 +45,18 @@ class ArchiveUpkeepTest {
     assertPromotionHas("n1", "n2", "n3", "last");
   }
 
+  @Test
+  void aClusterThatFollowsSettlesThoughItIsNotReady() {
+    old.awaitCuts();
+    standby.follow();
+    var fleet = standby.fleet;
+
+    fleet.awaitThat(
+        "it has settled",
+        () -> fleet.<List<String>>await(fleet.admin("n1")::whyNotSettled).isEmpty());
+    assertThat(fleet.<List<String>>await(fleet.admin("n1")::whyNotReady)).isNotEmpty();
+  }
+
   /** The last cut is made to say that its images are of the release before. */
   @Test
   void anUpgradeWithAStopOfAllNodesBeginsWithNewImages() {

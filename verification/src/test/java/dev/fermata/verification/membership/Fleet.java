@@ -178,7 +178,7 @@ final class Fleet {
             loop,
             machine.disk.mount(loop),
             replication,
-            Formats.named(machine.info.getMaxFormat()));
+            machine.info.getMaxFormat() == 0 ? Formats.NEWEST : machine.info.getMaxFormat());
     if (tokenStore != null) {
       replicas.keepTokensIn(new TokenStore(tokenStore.on(loop), "", machine.records::cluster, id));
     }
