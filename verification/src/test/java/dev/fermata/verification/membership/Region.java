@@ -82,7 +82,10 @@ final class Region {
                 loop.after(20, () -> then.accept(answer));
               }
             };
-    fleet.replication = dev.fermata.replication.host.Settings.TINY;
+    // Its tests are about logs and copies, and expect no refusal for lack of memory.
+    fleet.replication =
+        dev.fermata.replication.host.Settings.TINY.withBacklogBytes(
+            dev.fermata.replication.host.Settings.DEFAULT.backlogBytes());
     List.of("n1", "n2", "n3").forEach(fleet::add);
   }
 
