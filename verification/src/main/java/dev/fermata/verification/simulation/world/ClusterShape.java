@@ -115,10 +115,6 @@ public record ClusterShape(
     return (shards + workers + maxLanes) % 3 == 0;
   }
 
-  /**
-   * In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a
-   * handful of workflows often fill the heap too.
-   */
   /** Indexes are checked unless the run has the real budgets, or times the work of the store. */
   public Budgets budgets() {
     var budgets = sizedBudgets();
@@ -126,6 +122,10 @@ public record ClusterShape(
     return isRealistic ? budgets : budgets.checkingIndexes();
   }
 
+  /**
+   * In most runs, a handful of requests fill a lane and a handful of tuples a slice. In those, a
+   * handful of workflows often fill the heap too.
+   */
   private Budgets sizedBudgets() {
     var budgets = laneBudgets();
     return switch (budgets.equals(Budgets.DEFAULT) ? 0 : (shards + workers + replicas / 2) % 4) {
