@@ -54,7 +54,8 @@ class SplitBrainTest {
     assertThat(List.of(acks, outside.posts.size())).as("its acks and calls").isEqualTo(atTheEnd);
 
     for (int request = 0; request < requests; request++) {
-      sendUntilThereIsRoom(heir, request);
+      int number = request;
+      heir.<Status>done(then -> send(heir, number, then));
     }
     heir.fleet.scheduler.runFor(30_000);
     IntStream.range(0, requests).forEach(this::judge);
@@ -82,20 +83,6 @@ class SplitBrainTest {
       fleet.scheduler.runFor(
           Math.min(until - fleet.scheduler.millis(), fleet.random.nextInt(1, 500)));
     }
-  }
-
-  /** A promoted cluster resumes all its workflows at once, and its replicas have little memory. */
-  private static void sendUntilThereIsRoom(Region region, int number) {
-    var scheduler = region.fleet.scheduler;
-    long until = scheduler.millis() + 1_000;
-    Outcome<Status> outcome = region.fleet.await(then -> send(region, number, then));
-    while (outcome instanceof Outcome.Refused<Status>(var why, _)
-        && why == Outcome.Why.OVERLOADED
-        && scheduler.millis() < until) {
-      scheduler.runFor(50);
-      outcome = region.fleet.await(then -> send(region, number, then));
-    }
-    Region.valueOf(outcome);
   }
 
   private static void send(Region region, int number, Consumer<Outcome<Status>> then) {
