@@ -2,6 +2,7 @@ package dev.fermata.core.view;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.Ramp;
+import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.ViewOrBuilder;
 import dev.fermata.core.tuple.Digests;
 import java.util.LinkedHashSet;
@@ -43,13 +44,17 @@ public final class DeployedPrograms {
         : view.getTypesMap().get(type);
   }
 
-  /** The same for a child. That of a ramp's workflow stays with it while the ramp has a share. */
-  public static @Nullable ByteString forChild(
-      ViewOrBuilder view, String type, String workflow, ByteString parent) {
+  /**
+   * The same for a child, whose start has its parent's program. That of a ramp's workflow stays
+   * with it while the ramp has a share. So a successor gets no new lot, or every line would end up
+   * on the ramp.
+   */
+  public static @Nullable ByteString forChild(ViewOrBuilder view, Start child) {
+    var type = child.getType();
     var ramp = view.getRampsMap().get(type);
-    return ramp != null && ramp.getPercent() > 0 && ramp.getProgram().equals(parent)
-        ? parent
-        : forStart(view, type, workflow);
+    return ramp != null && ramp.getPercent() > 0 && ramp.getProgram().equals(child.getProgram())
+        ? child.getProgram()
+        : forStart(view, type, child.getFirstAncestorsOrDefault(type, child.getWorkflow()));
   }
 
   /** Each program draws anew, so that the same ids are not the first to meet every change. */

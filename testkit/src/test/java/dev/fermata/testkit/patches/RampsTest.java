@@ -54,6 +54,16 @@ class RampsTest {
   }
 
   @Test
+  void aSuccessorDrawsNoNewLot() {
+    cluster.ramp(50, Second.class);
+
+    for (int it = 0; it < STARTS; it++) {
+      var parent = start(cluster, "line" + it, "chains").result(String.class);
+      assertThat(cluster.find("line" + it + "-child").result(String.class)).isEqualTo(parent);
+    }
+  }
+
+  @Test
   void itIsLeftOnlyForANamedProgram() {
     var run = start(cluster, "parked", "approves");
     cluster.ramp(0, Second.class);

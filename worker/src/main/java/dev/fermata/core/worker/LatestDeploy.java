@@ -66,8 +66,7 @@ final class LatestDeploy {
   }
 
   private @Nullable ByteString newerProgram(Start child) {
-    var hash =
-        DeployedPrograms.forChild(view, child.getType(), child.getWorkflow(), child.getProgram());
+    var hash = DeployedPrograms.forChild(view, child);
     return child.getProgram().equals(hash) ? null : hash;
   }
 }
