@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Asks of a workflow that has ended: would it be paused, or expire late, had a rival changed one of
- * its matches just before the end? Each such change gets a {@link Rehearsal}.
+ * its matches just before the end, or in the middle of its run? Each such change gets a {@link
+ * Rehearsal}.
  */
 final class ConflictCheck {
   /** A loop over a thousand tuples does nothing new after its first few. */
@@ -37,53 +38,94 @@ final class ConflictCheck {
   }
 
   /** Throws an {@link AssertionError} that names the change and what it would do. */
-  void check(Export ended, Program program) {
-    var export = proposals.withConversation(ended);
+  void check(Export export, Program program) {
     var status = export.getStatus();
     if (!status.getEnding().hasPosition() || program.isReadOnly(status.getType())) {
       return;
     }
+    var moments = proposals.momentsOf(status.getWorkflow());
+    var whole = moments.atTheEnd(export.getHistory());
     var space = proposals.spaceBefore(status.getEnding().getPosition());
-    var tried = new HashMap<String, Integer>();
-    for (var claim : Rehearsal.replayed(program, export.getHistory(), space).claims()) {
-      var name = claim.getPattern().getChannel().getName();
-      // A count claims its number too, and that claim brings its rivals.
-      if (steadyChannels.contains(name)
-          || claim.getPattern().hasUnlessHash()
-          || tried.merge(name, 1, Integer::sum) > MAX_CLAIMS_OF_A_NAME) {
-        continue;
-      }
-      for (var rival : rivals(claim, space)) {
-        var harm = Rehearsal.harmOf(program, export, space, rival.deltas(), proposals);
-        var id = Namespace.localName(status.getWorkflow());
-        switch (harm.orElse(null)) {
-          case null -> {}
-          case Harm.Paused(var detail) ->
-              throw new AssertionError(
-                  """
-      %s would be paused as conflict, if just before its end somebody %s.
-      %s
-      If nobody can do that, name the channel in changingEachMatch."""
-                      .formatted(id, rival.text(), detail));
-          case Harm.Late(var by, var where) -> {
-            if (!takesFrom(claim.getPattern().getChannel(), program, export)) {
-              throw new AssertionError(
-                  """
-      %s would expire %s late, if just before its end somebody %s.
-      %s: No reply has come, so this wait would start again, since a timer is never early.
-      To keep its time, peek at that channel, or fix the deadline before the read. If a change \
-      there is meant to restart the wait, name the channel in changingEachMatch."""
-                      .formatted(id, by, rival.text(), where));
-            }
-          }
+    check(new Rehearsal.Scene(program, whole, status.getEnding(), whole, space, proposals));
+    for (var history : moments.inTheMiddle(whole)) {
+      check(new Rehearsal.Scene(program, whole, status.getEnding(), history, space, proposals));
+    }
+  }
+
+  private void check(Rehearsal.Scene scene) {
+    var claims = claimsToBreak(scene);
+    for (var claim : claims) {
+      boolean mayBeLate = scene.isTheEnd() && !takesFrom(claim.getPattern().getChannel(), scene);
+      var rewrites = rewrites(claims, claim, scene.space());
+      for (var rival : rivals(claim, scene.space())) {
+        refuse(scene, rival, mayBeLate);
+        if (!rewrites.isEmpty()) {
+          var deltas = Stream.concat(rival.deltas().stream(), rewrites.stream()).toList();
+          var text = rival.text() + ", and others rewrote the other tuples that it matches";
+          refuse(scene, new Rival(deltas, text), mayBeLate);
         }
       }
     }
   }
 
+  private List<Claim> claimsToBreak(Rehearsal.Scene scene) {
+    var claims = new ArrayList<Claim>();
+    var tried = new HashMap<String, Integer>();
+    for (var claim : scene.replayed().claims()) {
+      var name = claim.getPattern().getChannel().getName();
+      // A count claims its number too, and that claim brings its rivals.
+      if (!steadyChannels.contains(name)
+          && !claim.getPattern().hasUnlessHash()
+          && tried.merge(name, 1, Integer::sum) <= MAX_CLAIMS_OF_A_NAME) {
+        claims.add(claim);
+      }
+    }
+    return claims;
+  }
+
+  private static void refuse(Rehearsal.Scene scene, Rival rival, boolean mayBeLate) {
+    var id = Namespace.localName(scene.whole().getStart().getWorkflow());
+    switch (Rehearsal.harmOf(scene, rival.deltas(), mayBeLate).orElse(null)) {
+      case null -> {}
+      case Harm.Paused(var detail) -> {
+        var when = scene.isTheEnd() ? "just before its end" : "at " + scene.replayed().location();
+        throw new AssertionError(
+            """
+            %s would be paused as conflict, if %s somebody %s.
+            %s
+            If nobody can do that, name the channel in changingEachMatch."""
+                .formatted(id, when, rival.text(), detail));
+      }
+      case Harm.Late(var by, var where) ->
+          throw new AssertionError(
+              """
+              %s would expire %s late, if just before its end somebody %s.
+              %s: No reply has come, so this wait would start again, since a timer is never early.
+              To keep its time, peek at that channel, or fix the deadline before the read. If a \
+              change there is meant to restart the wait, name the channel in changingEachMatch."""
+                  .formatted(id, by, rival.text(), where));
+    }
+  }
+
+  /** Takes the tuples on the other channels and puts them back, which makes them new to a rerun. */
+  private static List<Delta> rewrites(List<Claim> claims, Claim broken, Tuples space) {
+    var deltas = new ArrayList<Delta>();
+    for (var claim : claims) {
+      var pattern = claim.getPattern();
+      var rows = space.rows(pattern);
+      if (claim.getMin() > 0
+          && !rows.isEmpty()
+          && !pattern.getChannel().equals(broken.getPattern().getChannel())) {
+        deltas.add(delta(pattern, rows.getFirst().getTuple(), -rows.getFirst().getCount()));
+        deltas.add(delta(pattern, rows.getFirst().getTuple(), rows.getFirst().getCount()));
+      }
+    }
+    return deltas;
+  }
+
   /** One that has lost what it took must begin again, and a peek is no cure for that. */
-  private static boolean takesFrom(ChannelId channel, Program program, Export export) {
-    return TracedReplay.of(program, export.getHistory(), 0).staged().stream()
+  private static boolean takesFrom(ChannelId channel, Rehearsal.Scene scene) {
+    return TracedReplay.of(scene.program(), scene.whole(), 0).staged().stream()
         .anyMatch(delta -> delta.getChannel().equals(channel) && delta.getChange() < 0);
   }
 

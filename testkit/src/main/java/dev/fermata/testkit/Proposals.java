@@ -3,9 +3,7 @@ package dev.fermata.testkit;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.schema.AttemptId;
 import dev.fermata.core.schema.Command;
-import dev.fermata.core.schema.ConversationState;
 import dev.fermata.core.schema.Delta;
-import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.tuple.SerialOrder;
@@ -21,7 +19,7 @@ final class Proposals {
   private final Map<AttemptId, List<Delta>> attempts = new HashMap<>();
   private final NavigableMap<Position, List<Delta>> commits = new TreeMap<>(SerialOrder::compare);
   private final Map<ByteString, Intent> calls = new HashMap<>();
-  private final Map<String, ConversationState> conversations = new HashMap<>();
+  private final Map<String, Moments> moments = new HashMap<>();
 
   void note(Object proposed) {
     if (!(proposed instanceof Command command)) {
@@ -30,7 +28,7 @@ final class Proposals {
     var append = command.getHome().getAppend();
     append.getProgress().getIntentsList().forEach(intent -> calls.put(intent.getCall(), intent));
     if (append.getProgress().hasConversation()) {
-      conversations.put(append.getWorkflow(), append.getProgress().getConversation());
+      momentsOf(append.getWorkflow()).note(append.getProgress(), append.hasEnding());
     }
     if (append.hasAttempt()) {
       attempts.put(
@@ -47,14 +45,8 @@ final class Proposals {
     return calls.get(key);
   }
 
-  /** Adds what the workflow had said and heard, which its home drops when it ends. */
-  Export withConversation(Export ended) {
-    var whole = ended.toBuilder();
-    var conversation = conversations.get(ended.getHistory().getStart().getWorkflow());
-    if (conversation != null) {
-      whole.getHistoryBuilder().setConversation(conversation);
-    }
-    return whole.build();
+  Moments momentsOf(String workflow) {
+    return moments.computeIfAbsent(workflow, _ -> new Moments());
   }
 
   Tuples spaceBefore(Position position) {

@@ -8,7 +8,6 @@ import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Delta;
 import dev.fermata.core.schema.Ending;
-import dev.fermata.core.schema.Export;
 import dev.fermata.core.schema.History;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.Ruling;
@@ -25,13 +24,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the rule of rewinds to a copy of an ended workflow, against a changed space, until it is
- * clear whether that pauses it or makes it late. It uses the real review and interpreter, but
- * touches no stub, tuple or timer of the test. A new question gets the answer that its operation
- * had before, or a variant of that.
+ * Applies the rule of rewinds to a copy of a workflow, against a changed space, until it is clear
+ * whether that pauses it or makes it late. It uses the real review and interpreter, but touches no
+ * stub, tuple or timer of the test. A new question gets the answer that its operation had before,
+ * or a variant of that.
  */
 final class Rehearsal {
   /** What a change would do to the workflow. */
@@ -41,6 +41,52 @@ final class Rehearsal {
     /** It would wait for a reply all over again, and then end as it has. */
     record Late(Duration by, Location where) implements Harm {}
   }
+
+  /**
+   * The moment of a change.
+   *
+   * @param whole the history of the workflow in the test
+   * @param history that history as it was at this moment
+   * @param space as it was just before the workflow's end
+   */
+  record Scene(
+      Program program,
+      History whole,
+      Ending ending,
+      History history,
+      Tuples space,
+      Proposals proposals) {
+    boolean isTheEnd() {
+      return history.equals(whole);
+    }
+
+    /** The workflow as it was at this moment. */
+    Execution replayed() {
+      var execution = Execution.resume(program, history);
+      boolean isTheEnd = isTheEnd();
+      BooleanSupplier isThere = () -> !isTheEnd && !execution.isReplaying();
+      while (true) {
+        switch (execution.run(history.getStart().getWallMillis(), isThere)) {
+          case Pause.Reading reading -> execution.found(space.find(reading.find()));
+          case Pause.Yielded _ -> {}
+          case Pause.Waiting _,
+              Pause.Preempted _,
+              Pause.Rewinding _,
+              Pause.Returned _,
+              Pause.Aborted _,
+              Pause.Ruled _ -> {
+            return execution;
+          }
+        }
+      }
+    }
+  }
+
+  private static final String SEALED =
+      """
+      %s: It would run again past an output, and so would be paused at the reply that it awaits \
+      here. The fix in the program is to match after the last reply, and to make no call and show \
+      no label or progress after that match.""";
 
   /** Ends a run that would poll or sleep for ever. */
   private static final int MAX_WAITS = 10_000;
@@ -66,60 +112,51 @@ final class Rehearsal {
 
   private Duration lateBy = Duration.ZERO;
   private Location lateAt = Location.UNKNOWN;
+
+  /** Where the copy has first waited for a reply that would pause it. */
+  private @Nullable Location sealedAt;
+
   private boolean hasFurtherVariants;
   private long wallMillis;
 
-  private Rehearsal(Export export, Proposals proposals, Tuples space, int variant) {
-    history = export.getHistory();
-    ending = export.getStatus().getEnding();
-    this.proposals = proposals;
+  private Rehearsal(Scene scene, Tuples space, int variant) {
+    history = scene.whole();
+    ending = scene.ending();
+    proposals = scene.proposals();
     this.space = space;
     this.variant = variant;
     wallMillis = history.getStart().getWallMillis() + LATER_MILLIS;
   }
 
-  /** The workflow as it was at its end. */
-  static Execution replayed(Program program, History history, Tuples space) {
-    var execution = Execution.resume(program, history);
-    while (true) {
-      switch (execution.run(history.getStart().getWallMillis())) {
-        case Pause.Reading reading -> execution.found(space.find(reading.find()));
-        case Pause.Yielded _, Pause.Preempted _ -> {}
-        case Pause.Waiting _,
-            Pause.Rewinding _,
-            Pause.Returned _,
-            Pause.Aborted _,
-            Pause.Ruled _ -> {
-          return execution;
-        }
-      }
-    }
-  }
-
-  /** What these changes to the space would do, if they came just before the workflow's end. */
-  static Optional<Harm> harmOf(
-      Program program, Export export, Tuples before, List<Delta> changes, Proposals proposals) {
-    var history = export.getHistory();
-    var space = before.with(changes, export.getStatus().getEnding().getPosition());
-    var ended = replayed(program, history, before);
-    var stale = ended.claims().stream().filter(claim -> !space.keeps(claim)).toList();
+  /**
+   * What these changes to the space would do, if they came at that moment.
+   *
+   * @param mayBeLate whether it is a harm that a wait starts again
+   */
+  static Optional<Harm> harmOf(Scene scene, List<Delta> changes, boolean mayBeLate) {
+    var space = scene.space().with(changes, scene.ending().getPosition());
+    var run = scene.replayed();
+    var stale = run.claims().stream().filter(claim -> !space.keeps(claim)).toList();
     if (stale.isEmpty()) {
       return Optional.empty();
     }
-    var ruling = review(program, history, ended, stale, space);
+    var ruling = review(scene, run, stale, space);
     if (ruling.hasPause()) {
       return Optional.of(new Harm.Paused(ruling.getPause().getPaused().getDetail()));
     }
     var retry = ruling.getRetry();
     Optional<Harm> late = Optional.empty();
     for (int variant = 0; ruling.hasRetry(); variant++) {
-      var rehearsal = new Rehearsal(export, proposals, space, variant);
+      var rehearsal = new Rehearsal(scene, space, variant);
       var harm =
-          rehearsal.run(Objects.requireNonNull(ended.rewind(retry.getEvent(), retry.getTerms())));
+          rehearsal.run(Objects.requireNonNull(run.rewind(retry.getEvent(), retry.getTerms())));
       if (harm.orElse(null) instanceof Harm.Paused) {
         return harm;
+      } else if (rehearsal.sealedAt != null
+          && scene.whole().getConversation().getHeardUntil() > 0) {
+        return Optional.of(new Harm.Paused(SEALED.formatted(rehearsal.sealedAt)));
       }
-      late = late.isPresent() ? late : harm;
+      late = late.isPresent() || !mayBeLate ? late : harm;
       if (!rehearsal.hasFurtherVariants) {
         break;
       }
@@ -127,15 +164,11 @@ final class Rehearsal {
     return late;
   }
 
-  private static Ruling review(
-      Program program, History history, Execution ended, List<Claim> stale, Tuples space) {
-    var review =
-        new Review(
-            program,
-            history,
-            Review.requestFor(stale, ended::firstEventBehind, ended.unsent(), true));
+  private static Ruling review(Scene scene, Execution run, List<Claim> stale, Tuples space) {
+    var request = Review.requestFor(stale, run::firstEventBehind, run.unsent(), scene.isTheEnd());
+    var review = new Review(scene.program(), scene.history(), request);
     while (true) {
-      var pause = review.run(history.getStart().getWallMillis(), () -> false);
+      var pause = review.run(scene.history().getStart().getWallMillis(), () -> false);
       if (pause instanceof Pause.Ruled(var ruling)) {
         return ruling;
       } else if (pause instanceof Pause.Reading reading) {
@@ -168,7 +201,11 @@ final class Rehearsal {
           for (var intent : progress.getIntentsList()) {
             answered |= send(intent, execution);
           }
-          boolean awaitsAReply = progress.getConversation().getWaits() != 0 || !openCalls.isEmpty();
+          var conversation = execution.interpreter().conversation();
+          if (sealedAt == null && conversation.seal().standsBeforeAWait()) {
+            sealedAt = execution.location();
+          }
+          boolean awaitsAReply = conversation.anyListens() || !openCalls.isEmpty();
           if (pause instanceof Pause.Waiting
               && !answered
               && !timeOutNext(execution, awaitsAReply)) {

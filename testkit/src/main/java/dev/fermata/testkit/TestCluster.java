@@ -144,7 +144,8 @@ public final class TestCluster {
    * Also fails the test if a change of data could pause a workflow as {@code conflict}, or make it
    * wait out a timeout twice for a tuple that it has only read. When the test asks how a workflow
    * has ended, a copy of it is rewound for each of its matches, as if a rival had just taken,
-   * replaced or added a tuple there. The test's stubs and tuples see nothing of that.
+   * replaced or added a tuple there, at its end or in the middle of its run. The test's stubs and
+   * tuples see nothing of that.
    *
    * @param exceptOn channels that no rival changes, such as those of replies to one workflow, and
    *     those on which a change is meant to restart a timeout

@@ -58,7 +58,7 @@ class LastMomentTest {
     while (stage.execution.run(stage.wallMillis) instanceof Pause.Reading reading) {
       stage.execution.found(space.find(reading.find()));
     }
-    assertThat(stage.execution.doubtsReplies()).as("it has asked again").isFalse();
+    assertThat(stage.execution.isSealed()).isTrue();
 
     space.with("a", 2, 0).with("a", 3, 1);
     stage.rewindIfStale();

@@ -64,7 +64,8 @@ class LateMessagesTest {
     var upgraded = new ExecutionHarness(PROGRAM, parked.addAnswers(yes()).build(), new FakeSpace());
 
     assertThat(upgraded.finish().getDetail()).contains(Conflicts.OVER_A_REPLY);
-    assertThat(ConversionCheck.obstacle(PROGRAM, question).orElse("")).contains("If a reply comes");
+    assertThat(ConversionCheck.obstacle(PROGRAM, question).orElse(""))
+        .contains("It is paused as conflict");
   }
 
   @Test
@@ -86,7 +87,7 @@ class LateMessagesTest {
     question.setHistory(withoutJournalAndTimers(withoutTranscript(first.history())));
 
     assertThat(ConversionCheck.obstacle(PROGRAM, question.build()).orElse(""))
-        .contains("If a reply comes");
+        .contains("It is paused as conflict");
   }
 
   @Test

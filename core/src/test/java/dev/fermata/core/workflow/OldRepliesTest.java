@@ -2,7 +2,9 @@ package dev.fermata.core.workflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.workflow.SharedTypes.Item;
+import dev.fermata.core.workflow.trial.ConversionCheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,14 +32,57 @@ class OldRepliesTest {
     assertThat(run.sent).isEmpty();
   }
 
+  /** Nothing says whether that yes came before the rewind, and so was for another price. */
   @Test
-  void oneThatWasRewoundBeforeAnyReplyGoesOn() {
+  void oneThatHasYetToReachItsReplyIsPausedThere() {
     startAndAsk("looksForAYes", 0);
     space.with("b", 1, 1);
 
     upgradeAndWake(true);
 
+    assertThat(run.finish().getDetail()).contains("a tuple on b", Conflicts.OVER_A_REPLY);
+  }
+
+  @Test
+  void oneThatWasNeverRewoundGoesOn() {
+    startAndAsk("looksForAYes", 0);
+    space.with("b", 1, 1);
+
+    upgradeAndWake(false);
+
     assertThat(run.result()).isEqualTo("900");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDoubtOfFormatElevenBecomesASeal(boolean hasOldReply) {
+    startAndAsk("looksForAYes", 0);
+    var timer = run.sent.getLast();
+    var history = run.history().toBuilder();
+    history.getConversationBuilder().getDoubtBuilder().setHasOldReply(hasOldReply);
+    space.with("b", 1, 1).putAt = space.putAt.toBuilder().setCounter(5).build();
+
+    run = new ExecutionHarness(PROGRAM, history.build(), space);
+    run.answer(timer);
+
+    assertThat(run.finish().getDetail()).contains("a tuple on b", Conflicts.OVER_A_REPLY);
+    var converted = run.history().getConversation();
+    assertThat(converted.hasDoubt()).isFalse();
+    assertThat(converted.getSeal().getHasOldReply()).isEqualTo(hasOldReply);
+  }
+
+  @Test
+  void theCheckOfAnUpgradeListsOneThatHasHadItsLastReply() {
+    startAndAsk("waitsForAYes", 1);
+    space.with("b", 1, 1).putAt = space.putAt.toBuilder().setCounter(5).build();
+    run.execution.readAgain();
+    run.settle();
+    var history = run.history().toBuilder().clearConversation().setHasRewinds(true);
+    history.getStartBuilder().setKeepsTranscript(true);
+    var question = MigrationQuestion.newBuilder().setWasRewound(true).setHistory(history);
+
+    assertThat(ConversionCheck.obstacle(PROGRAM, question.build()).orElse(""))
+        .contains("It is paused as conflict if it has had a reply");
   }
 
   @Test

@@ -47,7 +47,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
 
   /** Just after a retry the old inputs are older than the tuples that have replaced others. */
   private boolean isCatchingUp() {
-    return !interpreter.hasRested && interpreter.conversation().guard().isBehind();
+    return !interpreter.hasRested && interpreter.conversation().isBehind();
   }
 
   /** Returns the branch whose tuples came first, unless that was after this input. */
@@ -64,7 +64,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
       return null;
     }
     if (mayHaveBeenBeaten(first, input)) {
-      interpreter.conversation().guard().refuseUnknownOrder(first, matchOf(first));
+      interpreter.conversation().refuseUnknownOrder(first, matchOf(first));
     }
     interpreter.latestTuple = SerialOrder.later(interpreter.latestTuple, cameAt);
     first.tuplesCameAt = null;
@@ -181,7 +181,7 @@ record Arrivals(Interpreter interpreter, KnownCalls calls, Function<Branch, Spac
     }
     var answered = calls.deliverable().nextBranch();
     return interpreter.mailroom().hasMailFor(match)
-        || (message != null && match.blocking() && !interpreter.conversation().guard().isBehind())
+        || (message != null && match.blocking())
         || (answered != null
             && answered.awaitedCall().getKind() != Intent.Kind.TIMER
             && match.wants().getLast().alternative() > 1

@@ -35,15 +35,15 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
       var deeds = ledger.owed().stream().map(CallFacts::getCall).toList();
       return new Found(Conflicts.of(ledger, calls, sender), deeds);
     }
-    var guard = interpreter.conversation().guard();
-    return guard.hasAnOldReply()
-        ? new Found(Conflicts.overAnOldReply(sender), List.of(guard.askForWaiver()))
+    var seal = interpreter.conversation().seal();
+    return seal.hasAnOldReply()
+        ? new Found(Conflicts.overAnOldReply(sender), List.of(seal.askForWaiver()))
         : null;
   }
 
   @Nullable Found beforeAsking() {
     var ledger = interpreter.ledger();
-    if (interpreter.conversation().guard().hasAnOldReply() && !ledger.isInDebt()) {
+    if (interpreter.conversation().seal().hasAnOldReply() && !ledger.isInDebt()) {
       var sender = calls.firstSender(ledger::isNewDeed);
       if (sender != null) {
         return beforeActing(sender);

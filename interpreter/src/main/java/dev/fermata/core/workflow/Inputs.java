@@ -6,16 +6,14 @@ import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.schema.journal.SeenCopies;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what a run waits for, and sums up what it has read of the space. */
+/** Counts what a run waits for. */
 public final class Inputs {
+  /** Checkpoints store components by position. The first is unused since format 12. */
   record Saved(long reads, boolean hasReadTheClock) {}
 
   private final JournalTail journal;
 
   boolean hasReadTheClock;
-
-  /** A sum, since the matches of different branches have no order. */
-  private long reads;
 
   private int listeners;
   private int timers;
@@ -31,9 +29,9 @@ public final class Inputs {
         && (match.involvesSpace() || match.hasMailbox());
   }
 
-  /** Hashes what a match gives its program, and not the evidence that a finding holds beside it. */
-  static long hashOfResult(Finding finding) {
-    long result = Keys.mix(finding.getAlternative(), finding.getCount());
+  /** Hashes a match with what it gives its program, and not with the evidence beside that. */
+  static long hashOf(int digestOfMatch, Finding finding) {
+    long result = Keys.mix(Keys.mix(digestOfMatch, finding.getAlternative()), finding.getCount());
     for (var pick : finding.getPicksList()) {
       result = Keys.mix(Keys.mix(result, hashOf(pick)), pick.getCopies());
     }
@@ -44,21 +42,6 @@ public final class Inputs {
   static long hashOf(SeenCopies pick) {
     long tuple = Keys.hash(pick.getTuple());
     return pick.getKey().isEmpty() ? tuple : Keys.mix(tuple, Keys.hash(pick.getKeyBytes()));
-  }
-
-  /** Returns a hash of the match and its result. */
-  long read(Wait.Matching match, Finding finding) {
-    long read = hashOf(match.digest(), finding);
-    reads += read;
-    return read;
-  }
-
-  static long hashOf(int digestOfMatch, Finding finding) {
-    return Keys.mix(digestOfMatch, hashOfResult(finding));
-  }
-
-  long reads() {
-    return reads;
   }
 
   void parked(Wait wait) {
@@ -74,10 +57,6 @@ public final class Inputs {
   /** Whether it has timers that neither race a reply nor can stand for a time of day. */
   boolean hasOnlyLooseTimers() {
     return timers > 0 && !anyListens() && !hasReadTheClock;
-  }
-
-  boolean hasTimers() {
-    return timers > 0;
   }
 
   public boolean anyListens() {
@@ -104,11 +83,10 @@ public final class Inputs {
   }
 
   Saved save() {
-    return new Saved(reads, hasReadTheClock);
+    return new Saved(0, hasReadTheClock);
   }
 
   void restore(Saved saved) {
-    reads = saved.reads();
     hasReadTheClock = saved.hasReadTheClock();
   }
 

@@ -136,7 +136,7 @@ public final class Interpreter {
     names = new Names(journal, start.getSecret());
     inputs = new Inputs(journal);
     conversation = new Conversation(this, journal, inherited);
-    outputs = new Outputs(start.getSecret(), conversation.guard()::catchUp);
+    outputs = new Outputs(start.getSecret(), conversation::noteOutput);
     ledger = new Ledger(calls, journal, names, start.getSecret());
     pasts = new Pasts(calls);
     reservations = new Reservations(this, calls, journal, start.getSecret());
@@ -148,7 +148,7 @@ public final class Interpreter {
     queues = new Queues(calls, ledger, inputs);
     tree = new Tree(channels, queues, pasts);
     reporter = new Reporter(tree, outputs);
-    calls.deliverable().holdBack(conversation.guard().oldCalls::heldBack);
+    calls.deliverable().holdBack(conversation.oldCalls::heldBack);
   }
 
   public Reporter reporter() {
@@ -227,7 +227,7 @@ public final class Interpreter {
 
   /** Returns what later runs must know of a call or timer that is about to leave. */
   CallFacts factsOfNew(Branch branch, Intent call) {
-    boolean hasOldCalls = conversation.guard().oldCalls.exist();
+    boolean hasOldCalls = conversation.oldCalls.exist();
     return ledger.factsOfNew(branch, call, lastAnswer, hasOldCalls).build();
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class JournalTail {
   private long length;
   private @Nullable BiConsumer<Branch, Event> observer;
   private @Nullable BiPredicate<Branch, Event> mayReplace;
+  private @Nullable Conversation gate;
   private long effort;
   private long wallMillis;
 
@@ -109,7 +111,7 @@ public final class JournalTail {
   }
 
   /** All events since the checkpoint. */
-  List<Event> events() {
+  public List<Event> events() {
     var events = new ArrayList<>(parse(stored));
     events.addAll(parse(fresh.toByteString()));
     return events;
@@ -199,6 +201,11 @@ public final class JournalTail {
     this.observer = observer;
   }
 
+  /** Sets the conversation that each event must pass. That may refuse it. */
+  void passThrough(Conversation gate) {
+    this.gate = gate;
+  }
+
   void record(Branch branch, Wait wait, Event details) {
     record(branch, wait.verb(), wait.digest(), wait.subject(), details);
   }
@@ -207,6 +214,7 @@ public final class JournalTail {
    * @param details has the event's other fields. For most events it is empty
    */
   void record(Branch branch, Event.Verb verb, int digest, String subject, Event details) {
+    Objects.requireNonNull(gate, "an event must pass the gate").pass(branch, verb);
     var expected = expected();
     long millis = expected != null ? expected.getRecordedWallMillis() : newTime();
     if (observer != null) {

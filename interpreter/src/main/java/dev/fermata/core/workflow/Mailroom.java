@@ -67,7 +67,7 @@ public final class Mailroom {
     return calls.mailboxes().isEmpty()
         ? List.of()
         : calls.mailboxes().stream()
-            .map(this::nextToGive)
+            .map(this::nextOf)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingInt(it -> calls.placeOf(it.getCall())))
             .toList();
@@ -80,11 +80,6 @@ public final class Mailroom {
   /** Null also if a later one has overtaken it on the way to this worker. */
   public @Nullable Answer nextOf(String mailbox) {
     return calls.message(mailbox, deliveredTo(mailbox));
-  }
-
-  private @Nullable Answer nextToGive(String mailbox) {
-    boolean isHeld = interpreter.conversation().guard().holdsBack(mailbox, deliveredTo(mailbox));
-    return isHeld ? null : nextOf(mailbox);
   }
 
   /**
@@ -105,7 +100,7 @@ public final class Mailroom {
   boolean hasMailFor(Wait.Matching match) {
     return match.hasMailbox()
         && match.wants().stream()
-            .anyMatch(it -> isMailbox(it) && nextToGive(it.channel().getKey()) != null);
+            .anyMatch(it -> isMailbox(it) && nextOf(it.channel().getKey()) != null);
   }
 
   /** Follows the event that records this. No wait gets a message that a waiver has dropped. */

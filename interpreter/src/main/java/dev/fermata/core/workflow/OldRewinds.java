@@ -7,44 +7,52 @@ import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.journal.TranscriptHead;
 
 /**
- * Reads what releases before format 11 have stored about a workflow's rewinds. If its run was still
- * catching up with an earlier one, every reply is in doubt until an operator waives that. Those
- * releases gave a rewound run its old replies, so one that has had any cannot commit without a
- * waiver either.
+ * Reads what earlier releases have stored about a workflow's rewinds. None has kept what a {@link
+ * Seal} needs, so a workflow whose replies may be for an earlier run is sealed at the lowest
+ * position. The releases before format 11 gave a rewound run its old replies, so one that has had
+ * any cannot commit without a waiver either.
  */
 record OldRewinds(Interpreter interpreter, JournalTail journal) {
   /** The replay must have ended. */
-  void convert(ConversationState.Builder state, boolean hasRewinds) {
+  void convert(ConversationState.Builder state, Conversation.Inherited inherited) {
+    var conversation = interpreter.conversation();
+    if (state.hasDoubt()) {
+      conversation.seal().setAtTheStart(state.getDoubt().getHasOldReply());
+      state.clearDoubt();
+    } else if (inherited.state() == null) {
+      var head = transcript();
+      state.setReplyWaivers(head.getWaivers());
+      // A checkpoint hides the replies before it.
+      boolean hasCheckpoint = journal.sinceCheckpoint() < journal.length();
+      boolean hasOldReply = inherited.hasRewinds() && (state.getHeardUntil() > 0 || hasCheckpoint);
+      if (hasOldReply
+          || (inherited.hasRewinds() && mayHaveConversed())
+          || isBehind(head)
+          || interpreter.calls().facts().stream().anyMatch(it -> isUnsaid(it, head))) {
+        conversation.seal().setAtTheStart(hasOldReply);
+        conversation.oldCalls.note(false);
+      }
+    }
+  }
+
+  private TranscriptHead transcript() {
     var calls = interpreter.calls();
     var memo =
         calls.hasMemos()
             ? calls.answerTo(Keys.lasting(interpreter.start().getSecret(), "transcript", 0))
             : null;
-    var head =
-        memo == null
-            ? TranscriptHead.getDefaultInstance()
-            : Stored.parse(TranscriptHead.parser(), memo.getBody().toByteArray());
-    state.setReplyWaivers(head.getWaivers());
-    // The releases before format 10 kept nothing of the reports that they cut off, or of the order
-    // of the calls.
-    boolean isUnknown =
-        memo == null
-            && hasRewinds
-            && !interpreter.start().getKeepsTranscript()
-            && (interpreter.program().mayReport() || interpreter.outputs().hasSeveralCalls());
-    // A checkpoint hides the replies before it.
-    boolean hasCheckpoint = journal.sinceCheckpoint() < journal.length();
-    boolean hasOldReply = hasRewinds && (state.getRepliesCount() > 0 || hasCheckpoint);
-    if (isUnknown
-        || hasOldReply
-        || isBehind(head)
-        || calls.facts().stream().anyMatch(it -> isUnsaid(it, head))) {
-      state
-          .getDoubtBuilder()
-          .setLasting(true)
-          .setKnowsDataChannels(true)
-          .setHasOldReply(hasOldReply);
-    }
+    return memo == null
+        ? TranscriptHead.getDefaultInstance()
+        : Stored.parse(TranscriptHead.parser(), memo.getBody().toByteArray());
+  }
+
+  /** Whether any run may have had an output or a message. Nothing says on which side of a cut. */
+  private boolean mayHaveConversed() {
+    var calls = interpreter.calls();
+    return interpreter.program().mayReport()
+        || !calls.mailboxes().isEmpty()
+        || calls.facts().stream()
+            .anyMatch(it -> it.getKind() != Intent.Kind.TIMER && it.getKind() != Intent.Kind.MEMO);
   }
 
   private boolean isBehind(TranscriptHead head) {

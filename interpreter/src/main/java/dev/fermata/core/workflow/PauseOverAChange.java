@@ -58,7 +58,7 @@ final class PauseOverAChange {
    */
   PauseOverAChange(History history, Replay original, Replay old, @Nullable Replay changed) {
     calls = original.interpreter().calls();
-    waiver = ReplyGuard.keyOfARetryWaiver(history.getStart(), history.getConversation());
+    waiver = Seal.keyOfARetryWaiver(history.getStart(), history.getConversation());
     offer = Keys.lasting(history.getStart().getSecret(), "offer to accept", 0);
     difference = changed == null ? "" : CommitDifference.between(old, changed);
     findings = changed == null ? 0 : hashOfChanges(old.events(), changed.events());

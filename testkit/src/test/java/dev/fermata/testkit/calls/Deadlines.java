@@ -16,7 +16,7 @@ final class Deadlines {
   @Workflow
   static String race(Flow flow, Parcel parcel) {
     // A rewind to this count cuts off the whole race, but nothing different reaches that.
-    flow.fork(branch -> branch.count(Channels.named("parcels", Parcel.class).at("all")));
+    flow.fork(branch -> branch.count(Channels.named("parcels", Parcel.class).asStock().at("all")));
     var racers =
         flow.forkEach(
             List.of("approved", "late"),

@@ -96,6 +96,7 @@ class MigratedAnswersTest {
   private String finish() {
     versions.put("a", "{'text': ''}");
     versions.put("b", "{'text': ''}");
+    versions.waiveTheSeal();
     return versions.cluster.result("w");
   }
 }

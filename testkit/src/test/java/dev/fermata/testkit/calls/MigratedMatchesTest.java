@@ -87,6 +87,9 @@ class MigratedMatchesTest {
             .formatted(before, TIMES_OUT.formatted(pattern)));
 
     assertThat(versions.migrate(false)).isEmpty();
+    if (pattern.equals("good()")) {
+      versions.waiveTheSeal(); // The cut removes a call, so the tuple may be its reply.
+    }
     assertThat(versions.finish()).isEqualTo("true");
     assertThat(versions.cluster.arrivals).hasSize(2);
   }
@@ -124,6 +127,7 @@ class MigratedMatchesTest {
     versions.start("return \"[[old|new]] \" + tell(flow, flow.count(NAMES)) + hold(flow, \"\");");
 
     assertThat(versions.migrate(false)).isEmpty();
+    versions.waiveTheSeal();
     assertThat(versions.finish()).isEqualTo("new 1");
   }
 

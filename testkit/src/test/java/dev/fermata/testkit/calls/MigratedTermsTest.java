@@ -64,7 +64,11 @@ class MigratedTermsTest {
     startWith("HOLD[[.acceptedIsAnswer()|]]");
     versions.take("a");
 
-    assertThatItIsMovedAndGets("LOST");
+    assertThat(versions.migrate(false)).isEmpty();
+    versions.put("a", "{'text': ''}");
+    versions.put("b", "{'text': ''}");
+    versions.waiveTheSeal();
+    assertThat(versions.cluster.result("w")).isEqualTo("LOST");
   }
 
   @ParameterizedTest

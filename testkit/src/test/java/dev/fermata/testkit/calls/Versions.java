@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
+import dev.fermata.core.frontend.Intervention;
 import dev.fermata.core.inspect.HistoryExporter;
 import dev.fermata.core.migration.MigrationResult;
 import dev.fermata.core.migration.Migrator;
@@ -13,6 +14,7 @@ import dev.fermata.core.schema.Extracted;
 import dev.fermata.core.schema.MessageStatus;
 import dev.fermata.core.schema.Receipt;
 import dev.fermata.core.schema.Status;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Program;
 import java.io.IOException;
 import java.net.URL;
@@ -120,6 +122,15 @@ final class Versions {
   String finish() {
     assertThat(post("{}")).isInstanceOf(Outcome.Done.class);
     return cluster.result("w");
+  }
+
+  /** Expects a pause at what may be a reply to an earlier run, and lets the workflow have that. */
+  void waiveTheSeal() {
+    cluster.pass(Duration.ofSeconds(5));
+    assertThat(cluster.status("w").getPaused().getDetail()).contains(Conflicts.OVER_A_REPLY);
+    cluster.<Status>done(
+        then -> cluster.lane().clientService().intervene(Intervention.waive("w"), then));
+    cluster.pass(Duration.ofSeconds(5));
   }
 
   void transact(String body) {

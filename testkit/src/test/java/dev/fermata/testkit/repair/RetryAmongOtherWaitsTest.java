@@ -11,6 +11,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.repair.Settlements.Text;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,7 @@ class RetryAmongOtherWaitsTest {
 
     run.retry(PAY);
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(Text.class)).isEqualTo(new Text("abc17"));
   }
 

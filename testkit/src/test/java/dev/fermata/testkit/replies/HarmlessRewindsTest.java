@@ -8,6 +8,7 @@ import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.replies.Workshop.Text;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class HarmlessRewindsTest {
   private final Stub<Text, Text> desk = cluster.stub(Workshop.HOLD, Text.class);
 
   @Test
-  void severalTuplesThatItHasWaitedForMayBeReplacedAtOnce() {
+  void severalTuplesThatAreReplacedAtOnceNeedOneWaiver() {
     var run = start("builds");
     var shelves = List.of("frame", "wheel", run.id());
     for (var shelf : shelves) {
@@ -30,6 +31,7 @@ class HarmlessRewindsTest {
     shelves.forEach(this::replace);
     held.answer(OLD);
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(String.class)).isEqualTo("new new new");
   }
 

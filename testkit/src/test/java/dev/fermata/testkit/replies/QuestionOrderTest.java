@@ -91,7 +91,6 @@ class QuestionOrderTest {
       textBlock =
           """
           ask a, label b, signal c, fork d, hear it | ask a, label b, signal c, fork d, hear it, no op
-          ask a, sleep 5, ask b, hear it            | ask a, sleep 5, ask c, hear it
           hear it                                   | ask a, hear it
           """)
   void whatTheOutsideHasNotSeenMayChange(String before, String after) {
@@ -113,12 +112,24 @@ class QuestionOrderTest {
   }
 
   @Test
-  void aRunThatWasOutOfOrderWithoutAskingAnythingLeavesNoDoubt() {
+  void aRerunThatRepeatsAQuestionGetsItsReplyAfterAWaiver() {
+    start("ask a, sleep 5, ask b, hear it");
+    changeTo("ask a, sleep 5, ask c, hear it");
+    cluster.skip(ofMinutes(10));
+    reply();
+
+    Outcomes.waiveTheSeal(run);
+    assertThat(run.result(String.class)).isEqualTo("it: yes");
+  }
+
+  @Test
+  void aRunThatIsBackInOrderGetsItsReplyAfterAWaiver() {
     start("ask a, ask b, hear a");
     changeTo("ask b, ask a, hear b");
     changeTo("ask a, ask b, hear a");
     reply();
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(String.class)).isEqualTo("a: yes");
   }
 

@@ -26,7 +26,7 @@ final class BoxOffice {
   record Ok() {}
 
   static final Channel<Seat> SEATS = Channels.named("seats", Seat.class).at("hall");
-  static final Channel<Price> PRICES = Channels.named("prices", Price.class).at("hall");
+  static final Channel<Price> PRICES = Channels.named("prices", Price.class).asStock().at("hall");
   static final Operation<Seat, Ok> PAY = Operation.of("bank", "pay", Ok.class).keyed().question();
 
   private BoxOffice() {}

@@ -27,7 +27,7 @@ final class Approvals {
   static final Channel<Amount> PRICE = Channels.named("prices", Amount.class).at("chair");
   static final Channel<Amount> BUDGET = Channels.named("budgets", Amount.class).at("it");
   static final Channel<Text> SEATS = Channels.named("seats", Text.class).at("hall");
-  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).at("chair");
+  static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).asStock().at("chair");
   static final Channel<Text> REPLIES = Channels.named("replies", Text.class).at("desk");
   static final Mailbox<Text, Text> DECIDE = Mailbox.of("decide", Text.class, Text.class);
 

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.testkit.TestCluster;
 import dev.fermata.testkit.review.ExpiredOffer.Amount;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExpiredOfferTest {
   @Test
-  void aLateMessageAndAHarmlessChangeDoNotPauseTheRetryOfADebit() {
+  void aBidThatCameTooLateDoesNotCountInARerunOfItsTimeout() {
     var cluster = TestCluster.of(ExpiredOffer.class);
     var archive = cluster.stub(ExpiredOffer.FILE, Amount.class);
     cluster.put(POLICY, new Amount(10));
@@ -28,6 +29,7 @@ class ExpiredOfferTest {
     }
     filing.answer(new Amount(0));
 
-    assertThat(run.result(String.class)).isEqualTo("false 19");
+    Outcomes.assertDoubtsAReply(run);
+    assertThat(cluster.readAll(BALANCE).getFirst().tuple()).isEqualTo(new Amount(20));
   }
 }

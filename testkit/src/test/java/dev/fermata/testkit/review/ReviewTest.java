@@ -22,6 +22,7 @@ import dev.fermata.testkit.review.Approvals.Approved;
 import dev.fermata.testkit.review.Approvals.Policy;
 import dev.fermata.testkit.review.Approvals.Text;
 import dev.fermata.testkit.review.Approvals.Unit;
+import dev.fermata.testkit.rewinds.Outcomes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.IntStream;
@@ -317,11 +318,12 @@ class ReviewTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"message", "tuple", "call"})
-  void butItGoesOnIfNothingHasChanged(String how) {
+  void itNeedsAWaiverEvenIfNothingHasChanged(String how) {
     failedAfterTheApproval(how);
 
     run.retry(bank.keys().getFirst());
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(Long.class)).isEqualTo(900);
   }
 

@@ -274,6 +274,7 @@ class ChangedOrdersTest {
     shop.answer(_ -> new Ask("found"));
     cluster.put(Orders.WITHDRAWN, stock);
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(String.class)).isEqualTo("found");
   }
 

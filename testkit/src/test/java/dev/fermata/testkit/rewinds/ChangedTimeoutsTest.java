@@ -61,6 +61,7 @@ class ChangedTimeoutsTest {
     skip(600);
     shop.next().answer(YES);
 
+    Outcomes.waiveTheSeal(run);
     assertThat(run.result(String.class)).isEqualTo("yes");
   }
 

@@ -142,14 +142,15 @@ final class Invoices {
       case "uuid" -> uuid(flow) + flow.now().plusSeconds(60);
       case "sometimes" -> (invoice % 2 == 0 ? uuid(flow) : "") + stamp(flow);
       case "reads" ->
-          stamp(flow) + flow.count(Channels.named("notes", Invoice.class).at("" + invoice));
+          stamp(flow)
+              + flow.count(Channels.named("notes", Invoice.class).asStock().at("" + invoice));
       case "checked" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "" + due)).invoice();
       case "looked up" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "")).invoice();
       case "requoted" -> stamp(flow) + flow.call(CHECK, new Payment(invoice, "" + due.size()));
       case "checked late" -> {
         var stamp = stamp(flow);
         for (int i = 0; i < 1_100; i++) {
-          var _ = flow.count(Channels.named("notes", Invoice.class).at("" + i));
+          var _ = flow.count(Channels.named("notes", Invoice.class).asStock().at("" + i));
         }
         yield stamp + flow.call(CHECK, new Payment(invoice, "" + due)).invoice();
       }

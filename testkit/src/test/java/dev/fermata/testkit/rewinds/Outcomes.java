@@ -24,6 +24,12 @@ public final class Outcomes {
     assertThat(paused.getDetail()).contains(Conflicts.OVER_A_REPLY);
   }
 
+  /** Expects a pause at what may be a reply to an earlier run, and lets the workflow have that. */
+  public static void waiveTheSeal(Run run) {
+    assertDoubtsAReply(run);
+    run.waive();
+  }
+
   /** Lets time pass until it is paused, and expects a match to have changed since a reply. */
   public static void assertChangedSinceAReply(Run run) {
     var paused = run.paused();

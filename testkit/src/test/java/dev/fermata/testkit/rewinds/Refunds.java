@@ -18,7 +18,7 @@ import java.util.List;
 /** Programs whose timers depend on an order's lines, and race calls that nobody cancels. */
 final class Refunds {
   static final Channel<Ask> LINES = Channels.named("lines", Ask.class).at("");
-  static final Channel<Ask> UNDECIDED = Channels.named("undecided", Ask.class).at("");
+  static final Channel<Ask> UNDECIDED = Channels.named("undecided", Ask.class).asStock().at("");
   static final Ask SHIP = new Ask("ship");
   static final Ask REFUND = new Ask("refund");
 

@@ -242,6 +242,7 @@ class RewindsTest {
     if (winner.equals("second")) {
       assertThat(run.result(String.class)).isEqualTo(winner);
     } else {
+      Outcomes.waiveTheSeal(run);
       assertConflict(run, "timer"); // The timer runs again, and the late tuple is there at once.
     }
     assertThat(bank.requests()).containsExactly(new Ask(winner));

@@ -27,7 +27,7 @@ final class Theatre {
 
   static final Channels<Item> ITEMS = Channels.named("items", Item.class);
   static final Channel<Item> SEATS = ITEMS.at("seats");
-  static final Channel<Item> LIST = ITEMS.at("list");
+  static final Channel<Item> LIST = Channels.named("list", Item.class).asStock().at("");
   static final Channel<Item> FIRST = ITEMS.at("first");
   static final Channel<Item> SECOND = ITEMS.at("second");
   static final Operation<Ask, Ask> PAY = Operation.of("bank", "pay", Ask.class);

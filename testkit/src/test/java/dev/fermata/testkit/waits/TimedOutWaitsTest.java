@@ -70,6 +70,7 @@ class TimedOutWaitsTest {
     reply("yes");
     gate.next().answer(new Text(""));
 
+    waiveALateTuple(run);
     assertThat(run.result(String.class)).isEqualTo("3 reminders");
     assertThat(cluster.count(REPLIES)).isZero();
   }
@@ -95,7 +96,9 @@ class TimedOutWaitsTest {
     var run = afterTimeouts("putsADefault", 1);
     reply("late");
 
-    assertThat(pass(run)).isEqualTo("late");
+    gate.next().answer(new Text(""));
+    waiveALateTuple(run);
+    assertThat(run.result(String.class)).isEqualTo("late");
     assertThat(cluster.count(REPLIES)).isOne();
   }
 
@@ -104,7 +107,9 @@ class TimedOutWaitsTest {
     var run = afterTimeouts("givesUp", 1);
     reply("late");
 
-    assertThat(pass(run)).isEqualTo("late");
+    gate.next().answer(new Text(""));
+    waiveALateTuple(run);
+    assertThat(run.result(String.class)).isEqualTo("late");
   }
 
   @Test
@@ -142,7 +147,9 @@ class TimedOutWaitsTest {
     reply("yes");
     reply("yes");
 
-    assertThat(pass(run)).isEqualTo("yes yes");
+    gate.next().answer(new Text(""));
+    waiveALateTuple(run);
+    assertThat(run.result(String.class)).isEqualTo("yes yes");
   }
 
   @Test
@@ -250,6 +257,7 @@ class TimedOutWaitsTest {
     cluster.skip(ofMinutes(1));
     reply("spare");
 
+    waiveALateTuple(run);
     cluster.skip(ofMinutes(10));
     assertThat(run.result(String.class)).isEqualTo("new yes spare");
   }

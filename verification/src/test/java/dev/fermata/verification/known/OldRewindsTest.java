@@ -49,7 +49,7 @@ class OldRewindsTest {
     var _ = upgraded.run(0);
 
     assertThat(upgraded.isReplaying()).isFalse();
-    assertThat(upgraded.unsent().getConversation().getDoubt().getLasting())
+    assertThat(upgraded.unsent().getConversation().hasSeal())
         .as("whether its next reply pauses it")
         .isTrue();
   }

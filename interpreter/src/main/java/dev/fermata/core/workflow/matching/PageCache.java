@@ -129,7 +129,6 @@ public final class PageCache {
   private long bytes;
   private boolean allowsGuesses = true;
   private boolean needsDates;
-  private Position seenUntil = Position.getDefaultInstance();
   private Function<Pattern, List<ByteString>> preferred = _ -> List.of();
 
   /** Whether some of those bytes were fetched for matches that have ended. */
@@ -187,9 +186,6 @@ public final class PageCache {
       if (found.hasSnapshot()) {
         pagesAt = found.getSnapshot();
       }
-      seenUntil =
-          SerialOrder.later(
-              seenUntil, found.hasApplied() ? found.getApplied() : SerialOrder.UNKNOWN);
       var request = requests.pollFirstEntry().getValue();
       noteReserved(request.find().getPattern().getChannel(), found);
       request.then().accept(found);
@@ -385,11 +381,6 @@ public final class PageCache {
       }
     }
     return null;
-  }
-
-  /** No page so far has shown a change, be it a put or a take, that came after this position. */
-  public Position seenUntil() {
-    return seenUntil;
   }
 
   /**

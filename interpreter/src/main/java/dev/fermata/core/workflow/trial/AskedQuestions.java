@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * which came before it. A journal has no event for a call that is open or cancelled, so a replay
  * does not show that.
  *
- * <p>Later replies are left to the {@code ReplyGuard}.
+ * <p>Later replies are left to the {@code Seal}.
  */
 final class AskedQuestions {
   private final Execution execution;
@@ -120,11 +120,11 @@ final class AskedQuestions {
   }
 
   /**
-   * Puts later replies in doubt, if they may be to a report that only the old program has shown.
+   * Seals the workflow, if later replies may be to a report that only the old program has shown.
    */
   void guardLaterReplies(MigrationVerdict.Builder verdict) {
     var run = execution.interpreter();
-    var memo = run.conversation().guard().keyOfAMigrationsDoubt();
+    var memo = run.conversation().seal().keyOfAMigrationsSeal();
     if (!migration.getAllowRepeats()
         && (reports.differBeforeALaterReply()
             || old.getAskingQuestionsList().stream().anyMatch(leftOut()::contains))
@@ -138,7 +138,7 @@ final class AskedQuestions {
    */
   void waiveTheCut(MigrationVerdict.Builder verdict) {
     if (migration.getAllowRepeats()) {
-      var waiver = execution.interpreter().conversation().guard().keyOfAWaiver();
+      var waiver = execution.interpreter().conversation().seal().keyOfAWaiver();
       verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(waiver);
       verdict.addFactsBuilder().setCall(waiver).setKind(Intent.Kind.MEMO).setWaived(true);
     }

@@ -55,7 +55,7 @@ public final class ConversionCheck {
    */
   public static Optional<String> obstacle(Program program, MigrationQuestion question) {
     var check = new ConversionCheck(program, question);
-    return check.difference().or(check::debt).or(check::doubt).or(check::earlierAttempts);
+    return check.difference().or(check::debt).or(check::seal).or(check::earlierAttempts);
   }
 
   private Optional<String> difference() {
@@ -70,19 +70,11 @@ public final class ConversionCheck {
                 .formatted(execution.owed().size()));
   }
 
-  private Optional<String> doubt() {
-    return question.getWasRewound() && execution.doubtsReplies() && mayMatter()
+  private Optional<String> seal() {
+    return execution.isSealed()
         ? Optional.of(
-            "A rewind may have changed its calls, timers, labels or progress. If a reply comes, it can be paused as conflict.")
+            "A rewind may have changed its calls, timers, labels or progress. It is paused as conflict if it has had a reply, or gets one or a tuple that is not stock.")
         : Optional.empty();
-  }
-
-  /** Most rewound workflows doubt their replies, and never get one. */
-  private boolean mayMatter() {
-    var run = execution.interpreter();
-    return run.program().hasMailboxes()
-        || run.inputs().anyListens()
-        || run.calls().facts().stream().anyMatch(it -> !run.calls().isUsed(it.getCall()));
   }
 
   /** Its release has listed every deed that they sent, even one that was refused. */

@@ -99,7 +99,7 @@ public final class TracedReplay {
     interpreter =
         new Interpreter(
             program, history.getStart(), calls, journal, Conversation.Inherited.from(history));
-    interpreter.conversation().guard().isOff = true;
+    interpreter.conversation().isOnlyReplayed = true;
   }
 
   /** Replays to the end of the history, and describes the last {@code maxEntries} events. */

@@ -82,7 +82,13 @@ final class Customer {
       int taken = random.between(1, 2);
       record.seatLeft = 3 - taken;
       var take = Map.of("take", List.of(match("stalls", new Seat(taken))));
-      plan("a rival", random.scale(30, 2_000), done -> transact(take, done));
+      plan(
+          "a rival",
+          random.scale(30, 2_000),
+          done -> {
+            record.seatLostAt = world.scheduler.millis();
+            transact(take, done);
+          });
     }
     if (script.debits()) {
       plan("a balance", random.scale(30, 4_000), this::changeTheBalance);

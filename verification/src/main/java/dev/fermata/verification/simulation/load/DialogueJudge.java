@@ -5,6 +5,7 @@ import static dev.fermata.verification.simulation.programs.Dialogues.HEARD;
 import static dev.fermata.verification.simulation.programs.Dialogues.NOTHING;
 import static java.util.Objects.requireNonNull;
 
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.verification.simulation.programs.Dialogues;
 import dev.fermata.verification.simulation.programs.Dialogues.Exchange;
 import dev.fermata.verification.simulation.programs.Dialogues.Manner;
@@ -27,7 +28,8 @@ import java.util.Map;
  *   <li>No commit rests on a reply that was given to another question, or at another fare.
  *   <li>Every time that is committed is true.
  *   <li>No commit comes before the timers since the last change have run, unless a reply has come.
- *   <li>Nothing pauses a dialogue unless the fare makes a difference to it.
+ *   <li>No deed follows a sleep that began before a change.
+ *   <li>Nothing pauses a dialogue unless a change makes a difference to it, or restarts its timers.
  * </ul>
  */
 final class DialogueJudge {
@@ -46,6 +48,9 @@ final class DialogueJudge {
   /** What the workflow first said that each request has got. */
   private final Map<String, String> told = new HashMap<>();
 
+  /** When the workflow first told of a reply that it had got. */
+  private long firstHeardAt = DialogueRecord.NEVER;
+
   DialogueJudge(World world, String id, Script script, DialogueRecord record) {
     this.world = world;
     this.id = id;
@@ -58,27 +63,70 @@ final class DialogueJudge {
   /** A call has told the customer what a request has got. */
   void onTold(String request, String heard) {
     judgeWait(request, heard);
+    var step = script.stepOf(request);
+    if (step.manner().getsReplies() && !step.manner().looks() && !heard.equals(NOTHING)) {
+      firstHeardAt = Math.min(firstHeardAt, world.scheduler.millis());
+    }
+    if (step.byDeeds() && isSteady && !script.use().peeks() && onlySleeps()) {
+      long earliestEnd = cameAt(request) + shortestMillis(step);
+      for (var change : record.fareChanges) {
+        require(
+            change.acknowledgedAt >= earliestEnd
+                || world.scheduler.millis() >= change.sentAt + shortestMillis(step),
+            "the deed after the sleep of %s is early, since the fare changed at %d",
+            request,
+            change.sentAt);
+      }
+    }
   }
 
   void onConflict(String detail) {
-    boolean fareMatters = !script.use().peeks() && (!isSteady || script.use() == Use.BOUGHT);
-    // A lost seat can retry it, and the clock then changes how often it polls.
-    boolean clockMatters = script.takesASeat() && !isSteady;
-    // A late reply undoes a look that found nothing. And one who looks only sleeps, so any change
-    // retries it, and a reply that it has not seen by then is in doubt.
-    boolean hasData = !script.use().peeks() || script.takesASeat();
-    boolean looksMatter =
-        script.steps().stream()
-            .anyMatch(it -> it.claimsSilence() || (it.manner().looks() && hasData));
+    boolean isSealed = detail.contains(Conflicts.OVER_A_REPLY);
     require(
-        fareMatters || clockMatters || looksMatter,
+        aChangeMatters() || (isSealed && aChangeRestartsTimers()),
         "a change that makes no difference has paused it: %s",
         detail);
     boolean mayOweADeed = !isSteady && script.steps().stream().anyMatch(Step::byDeeds);
+    // A look in vain may show a removal. Each dialogue ends with one, and a failed pin is one too.
+    boolean isAtALook = isSealed && detail.contains("the result of a look");
+    boolean isAtANewFare = isSealed && detail.contains("a tuple on fares") && isRewoundBySeat();
     require(
-        record.mayHaveHadAReply() || mayOweADeed,
+        record.mayHaveHadAReply() || mayOweADeed || isAtALook || isAtANewFare,
         "it was paused with no reply, and was not retried: %s",
         detail);
+  }
+
+  private boolean aChangeMatters() {
+    boolean fareMatters = !script.use().peeks() && (!isSteady || script.use() == Use.BOUGHT);
+    // A lost seat can retry it, and the clock then changes how often it polls.
+    boolean clockMatters = script.takesASeat() && !isSteady;
+    boolean aReplyUndoesALook =
+        record.replies.keySet().stream()
+            .anyMatch(it -> isOfAStep(it) && script.stepOf(it).claimsSilence());
+    return fareMatters || clockMatters || aReplyUndoesALook;
+  }
+
+  /** Even a harmless change does, if it comes before any reply. That rerun is then sealed. */
+  private boolean aChangeRestartsTimers() {
+    boolean hasTimers =
+        script.steps().stream()
+            .anyMatch(it -> it.manner() != Manner.POSTED && it.manner() != Manner.ORDER);
+    boolean hasANewFare =
+        !script.use().peeks()
+            && record.fareChanges.stream().anyMatch(it -> it.sentAt <= firstHeardAt);
+    return hasTimers && (hasANewFare || isRewoundBySeat());
+  }
+
+  private boolean isRewoundBySeat() {
+    return record.seatLostAt != DialogueRecord.NEVER && record.seatLostAt <= firstHeardAt;
+  }
+
+  private boolean onlySleeps() {
+    return script.steps().stream().allMatch(it -> it.manner() == Manner.SLEEP);
+  }
+
+  private static boolean isOfAStep(String request) {
+    return Character.isDigit(request.charAt(0));
   }
 
   void onAbort(String reason) {
@@ -163,9 +211,8 @@ final class DialogueJudge {
       made.addAll(List.of(request, request + "?", request + HEARD + exchange.heard().text()));
     }
     for (var text : record.requests.keySet()) {
-      boolean isOfAStep = Character.isDigit(text.charAt(0));
       require(
-          !isOfAStep || !script.stepOf(text).byDeeds() || made.contains(text),
+          !isOfAStep(text) || !script.stepOf(text).byDeeds() || made.contains(text),
           "it committed without the deed '%s'",
           text);
     }

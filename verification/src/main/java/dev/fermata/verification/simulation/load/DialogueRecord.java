@@ -37,6 +37,7 @@ final class DialogueRecord {
   final List<Sending> fareChanges = new ArrayList<>();
   int firstFare;
   int seatLeft;
+  long seatLostAt = NEVER;
   int balance;
   boolean balanceHasChanged;
   boolean hasPutAReply;

@@ -21,7 +21,7 @@ public final class Conflicts {
   public record Done(long job, String worker) {}
 
   public static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
-  public static final Channels<OnCall> ON_CALL = Channels.named("on-call", OnCall.class);
+  public static final Channels<OnCall> ON_CALL = Channels.named("on-call", OnCall.class).asStock();
   public static final Channels<Booking> BOOKINGS = Channels.named("bookings", Booking.class);
   public static final Channels<Job> JOBS = Channels.named("jobs", Job.class).asStock();
   public static final Channels<Done> DONE = Channels.named("done", Done.class);

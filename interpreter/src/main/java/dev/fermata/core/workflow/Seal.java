@@ -1,0 +1,241 @@
+package dev.fermata.core.workflow;
+
+import static dev.fermata.core.port.Invariants.invariant;
+
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.ConversationState;
+import dev.fermata.core.schema.ConversationStateOrBuilder;
+import dev.fermata.core.schema.Intent;
+import dev.fermata.core.schema.MessageRange;
+import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.SealState;
+import dev.fermata.core.schema.Start;
+import dev.fermata.core.schema.journal.Finding;
+import dev.fermata.core.tuple.SerialOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a run from getting a reply that may be meant for an earlier run. See journal/the-seal.md.
+ *
+ * <p>A cut of the journal that removes an output <em>seals</em> the workflow. It is then paused
+ * before it gets a message, a posted answer to an earlier run's call, or anything of the space that
+ * is not stock and may be newer than the first removed output. The one exception is the match for
+ * whose change it was cut. A cut that removes no output seals only the mailboxes in which a message
+ * has come since its match.
+ *
+ * <p>A wrong commit needs both new data and a reply, and a sealed run gets only one new thing.
+ *
+ * <p>Invariant: only a waiver lifts a seal, and the position of a seal only moves back.
+ */
+public final class Seal {
+  private final Interpreter interpreter;
+  private final ConversationState.Builder state;
+
+  Seal(Interpreter interpreter, ConversationState.Builder state) {
+    this.interpreter = interpreter;
+    this.state = state;
+  }
+
+  /** Describes a false match for the exception. Returns null if that needs none or gets none. */
+  static SealState.@Nullable Cause causeOf(Wait.Matching match, Finding finding) {
+    if (!match.mayCarryAReply() || (match.hasExpired() && finding.getAlternative() == 0)) {
+      return null;
+    }
+    var cause = SealState.Cause.newBuilder();
+    match.wants().forEach(it -> cause.addChannels(it.channel().getName()));
+    cause.setFoundNothing(finding.getPicksCount() == 0 && finding.getCount() == 0);
+    return cause.setMatch(identityOf(match.digest(), finding.getAlternative())).build();
+  }
+
+  /**
+   * What the exception knows a match by. A tuple for another alternative comes in place of none.
+   */
+  private static long identityOf(int digestOfMatch, int alternative) {
+    // A match that finds nothing has the alternative 0.
+    return Keys.mix(digestOfMatch, Math.max(1, alternative));
+  }
+
+  /** The key of the memo that stands for a {@link Review}'s pause among what the workflow owes. */
+  static ByteString keyOfARetryWaiver(Start start, ConversationStateOrBuilder state) {
+    return Keys.lasting(start.getSecret(), "retry waiver", state.getRetryWaivers());
+  }
+
+  /** The key of a memo by which a migration seals the workflow until the next waiver. */
+  public ByteString keyOfAMigrationsSeal() {
+    return Keys.lasting(interpreter.start().getSecret(), "changed report", state.getReplyWaivers());
+  }
+
+  public ByteString keyOfAWaiver() {
+    return Keys.lasting(interpreter.start().getSecret(), "reply waiver", state.getReplyWaivers());
+  }
+
+  /** Returns the key of a memo that stands for the seal among what the workflow owes. */
+  ByteString askForWaiver() {
+    interpreter.calls().updateMemo(keyOfAWaiver(), ByteString.EMPTY);
+    return keyOfAWaiver();
+  }
+
+  public boolean isSet() {
+    return state.hasSeal();
+  }
+
+  /** Whether it covers more than some mailboxes. */
+  private boolean isWhole() {
+    return state.hasSeal() && state.getSeal().getOnlyMailboxesCount() == 0;
+  }
+
+  /**
+   * Seals the workflow.
+   *
+   * @param since a position before every output that the cut removes
+   * @param length that of the journal after the cut
+   */
+  void set(Position since, long length) {
+    long until = Math.min(length + 1, isWhole() ? state.getSeal().getUnspokenUntil() : length + 1);
+    state.getSealBuilder().clearOnlyMailboxes().setUnspokenUntil(until);
+    interpreter.conversation().unsay(since);
+    invariant(
+        !SerialOrder.isBefore(since, state.getUnsaidSince()),
+        "the seal of %s lies after an output that is removed",
+        interpreter);
+  }
+
+  /** Seals the mailboxes of these messages, which have come since a false match. */
+  void setOn(List<MessageRange> messages) {
+    for (var range : messages) {
+      if (!isWhole() && !state.getSeal().getOnlyMailboxesList().contains(range.getMailbox())) {
+        state.getSealBuilder().addOnlyMailboxes(range.getMailbox());
+      }
+    }
+  }
+
+  /**
+   * Makes the false match of this event the exception, if there is none yet. It must precede all
+   * removed outputs. One that had looked in vain must precede all outputs, since what has come in
+   * place of nothing may be the reply to any.
+   */
+  void except(SealState.Cause cause, long event) {
+    var seal = state.getSeal();
+    long said = interpreter.outputs().hash();
+    if (!seal.hasCause()
+        && event < seal.getUnspokenUntil()
+        && (!cause.getFoundNothing() || said == 0)) {
+      state.getSealBuilder().setCause(cause).setSaid(said);
+    }
+  }
+
+  /** Seals the workflow where nothing is known of the cuts before. There is then no exception. */
+  void setAtTheStart(boolean hasOldReply) {
+    set(Position.getDefaultInstance(), -1);
+    var seal = state.getSealBuilder().clearCause().clearRead();
+    seal.setHasOldReply(seal.getHasOldReply() || hasOldReply);
+  }
+
+  /** An operator has allowed the run to have its replies. */
+  void lift() {
+    state.clearSeal();
+  }
+
+  /** Whether the run may neither send a new deed nor commit without a waiver. */
+  boolean hasAnOldReply() {
+    return applies() && state.getSeal().getHasOldReply();
+  }
+
+  /** Whether the run must know when the tuples were put that this match finds. */
+  boolean needsDates(Wait.Matching match) {
+    return match.mayCarryAReply() && applies() && isWhole();
+  }
+
+  /** Whether a branch waits for a reply at which the workflow would be paused. */
+  public boolean standsBeforeAWait() {
+    return applies()
+        && interpreter.tree().branches().stream()
+            .anyMatch(it -> it.waitingFor instanceof Wait.Matching match && standsBefore(match));
+  }
+
+  void admitMessage(Branch branch, String mailbox) {
+    if (applies() && covers(mailbox)) {
+      throw Conflicts.overAReply("a message to " + mailbox, branch.location());
+    }
+  }
+
+  /** An answer belongs to its request, so that of a deed which this run has sent is safe. */
+  void admitPost(Branch branch, Intent deed) {
+    if (applies() && isWhole() && interpreter.conversation().oldCalls.wasOut(deed.getCall())) {
+      throw Conflicts.overAReply("the answer to " + Descriptions.subject(deed), branch.location());
+    }
+  }
+
+  /**
+   * Judges what a match, a reservation or a peek has read of the space.
+   *
+   * @param putBy a position by which those of its tuples were put that are not stock
+   */
+  void admitFinding(Branch branch, Wait.Matching match, Finding finding, Position putBy) {
+    if (!match.mayCarryAReply() || finding.hasSnapshot() || !applies() || !isWhole()) {
+      return;
+    }
+    // Nothing dates the removal of a tuple, which a count or a look in vain may show.
+    boolean mayShowARemoval = finding.getPicksCount() == 0 && !Inputs.listens(match);
+    var date = mayShowARemoval ? SerialOrder.UNKNOWN : putBy;
+    long read = Inputs.hashOf(match.digest(), finding);
+    if (!SerialOrder.isBefore(state.getUnsaidSince(), date) || read == state.getSeal().getRead()) {
+      return;
+    } else if (branch.waitingFor instanceof Wait.Peeking
+        || !isTheException(match, finding.getAlternative())) {
+      var what = mayShowARemoval ? "the result of a look at " : "a tuple on ";
+      throw Conflicts.overAReply(what + match.subject(), branch.location());
+    }
+    boolean takes =
+        finding.getPicksList().stream().anyMatch(it -> match.wants().get(it.getWant()).takes());
+    state
+        .getSealBuilder()
+        .setHasTaken(takes || state.getSeal().getHasTaken())
+        .setRead(takes ? 0 : read);
+  }
+
+  /**
+   * Must precede each read of the space. What the exception has taken may have been the reply, so a
+   * run that has spoken since may not look for another like it.
+   */
+  void admitLook(Branch branch, Wait.Matching match) {
+    var seal = state.getSeal();
+    if (!seal.getHasTaken() || seal.getSaid() == interpreter.outputs().hash() || !applies()) {
+      return;
+    }
+    for (int i = 0; i < match.wants().size(); i++) {
+      var want = match.wants().get(i);
+      if (match.mayCarryAReply(i)
+          && seal.getCause().getChannelsList().contains(want.channel().getName())
+          && interpreter.channels().staged(want.pattern()) < 0) {
+        throw Conflicts.overATakenReply(match.subject(), branch.location());
+      }
+    }
+  }
+
+  private boolean covers(String mailbox) {
+    return isWhole() || state.getSeal().getOnlyMailboxesList().contains(mailbox);
+  }
+
+  private boolean standsBefore(Wait.Matching match) {
+    return Conversation.listens(match)
+        && match.wants().stream()
+            .anyMatch(
+                it ->
+                    Mailroom.isMailbox(it)
+                        ? covers(it.channel().getKey())
+                        : isWhole() && it.shared() && !isTheException(match, it.alternative()));
+  }
+
+  private boolean isTheException(Wait.Matching match, int alternative) {
+    var seal = state.getSeal();
+    return seal.hasCause()
+        && seal.getCause().getMatch() == identityOf(match.digest(), alternative)
+        && seal.getSaid() == interpreter.outputs().hash();
+  }
+
+  private boolean applies() {
+    return interpreter.conversation().getsNewInputs() && state.hasSeal();
+  }
+}
