@@ -2,7 +2,7 @@
 
 This replaces the rule of [transcript.md](transcript.md) and [order-of-questions.md](order-of-questions.md). The rule for deeds in [rewinds.md](rewinds.md) is unchanged.
 The model that tested the rule is in [judging-rewinds.md](judging-rewinds.md), and the manual's page is [docs/rewinds.md](../docs/rewinds.md).
-[stale-replies.md](stale-replies.md) has since replaced the guard's dating of replies, and the exemption of false matches after a call.
+[stale-replies.md](stale-replies.md) has since replaced the guard's dating of replies, and the exemption of false matches after a call. [The seal](the-seal.md) has then replaced the guard.
 
 ## The problem
 

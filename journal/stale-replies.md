@@ -1,5 +1,7 @@
 # Spans of stale replies
 
+The guard that this describes has since been replaced by [the seal](the-seal.md).
+
 This refines the second half of line 4 of [replay, retry or pause](replay-retry-or-pause.md): which replies a retry may get.
 
 ## The problem

@@ -23,3 +23,5 @@ The model has no checkpoints, failovers, staged tuples or failing branches.
 `spike.patch` puts the rule into the real interpreter at c80dc072. Apply it, and delete `NotesTest` and the 13 classes that
 rewinds.md lists under "What went". It is evidence, not a finished change: the variable `SPIKE_QUESTIONS`, a pattern over `service/operation`,
 stands in for `Operation.question()`.
+
+`guard-without-exemptions.patch` is the repair of `ReplyGuard` that lost to [the seal](../../the-seal.md). It is an extract from a larger change to 3235b326, to be read and not applied.

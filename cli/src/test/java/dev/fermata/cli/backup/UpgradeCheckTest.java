@@ -18,7 +18,9 @@ class UpgradeCheckTest {
     var result = check(release);
 
     assertThat(result.running()).isEqualTo(running);
-    assertThat(result.obstacles()).extracting(Obstacle::id).containsExactly("misquoted", "owing");
+    assertThat(result.obstacles())
+        .extracting(Obstacle::id)
+        .containsExactly("misquoted", "owing", "rewound", "rewound-checkpointed");
     assertThat(result.obstacles().getFirst().detail()).contains(call);
   }
 
@@ -35,7 +37,9 @@ class UpgradeCheckTest {
     var result = check("c80dc072");
 
     assertThat(result.running()).isEqualTo(11);
-    assertThat(result.obstacles()).extracting(Obstacle::id).containsExactly("owing");
+    assertThat(result.obstacles())
+        .extracting(Obstacle::id)
+        .containsExactly("owing", "rewound", "rewound-checkpointed");
     assertThat(result.obstacles().getFirst().detail()).contains("conflict");
   }
 

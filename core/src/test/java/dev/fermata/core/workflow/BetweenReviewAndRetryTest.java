@@ -43,21 +43,20 @@ class BetweenReviewAndRetryTest {
   }
 
   @Test
-  void aMessageAfterTheRetryHasReadCounts() {
+  void norDoesOneThatComesAfterTheRetryHasRead() {
     review("byMessage");
     space.commit("a", 2, 0);
     run.settle();
     run.deliver(yes().setCameAt(Position.newBuilder().setCounter(3)).build());
 
-    assertThat(run.result()).isEqualTo("3");
+    assertThat(run.result()).startsWith("conflict").contains("a message to replies");
   }
 
   @Test
-  void aRetryAsksForDatesSoThatALaterYesCounts() {
+  void aRetryAsksForDatesSoThatAnOlderTupleIsNoReply() {
+    space.with("b", 7, 1);
     review("byTuple");
     space.guesses = true;
-    run.settle();
-    space.commit("b", 7, 1);
 
     assertThat(run.result()).isEqualTo("2");
   }

@@ -142,9 +142,18 @@ public final class Seal {
     return applies() && state.getSeal().getHasOldReply();
   }
 
-  /** Whether the run must know when the tuples were put that this match finds. */
-  boolean needsDates(Wait.Matching match) {
+  /** Whether it judges what this match finds. */
+  boolean covers(Wait.Matching match) {
     return match.mayCarryAReply() && applies() && isWhole();
+  }
+
+  /**
+   * Whether the run must know when the tuples were put that this match finds. The exception need
+   * not, so a crowd on one counter can still commit in chains.
+   */
+  boolean needsDates(Wait.Matching match) {
+    return covers(match)
+        && !match.wants().stream().allMatch(it -> isTheException(match, it.alternative()));
   }
 
   /** Whether a branch waits for a reply at which the workflow would be paused. */
@@ -173,11 +182,12 @@ public final class Seal {
    * @param putBy a position by which those of its tuples were put that are not stock
    */
   void admitFinding(Branch branch, Wait.Matching match, Finding finding, Position putBy) {
-    if (!match.mayCarryAReply() || finding.hasSnapshot() || !applies() || !isWhole()) {
+    if (finding.hasSnapshot() || !covers(match)) {
       return;
     }
-    // Nothing dates the removal of a tuple, which a count or a look in vain may show.
-    boolean mayShowARemoval = finding.getPicksCount() == 0 && !Inputs.listens(match);
+    // Nothing dates the removal of a tuple, which a count, a whole list or a look in vain may show.
+    boolean mayShowARemoval =
+        !Inputs.listens(match) && (finding.getPicksCount() == 0 || finding.getCeilingsCount() > 0);
     var date = mayShowARemoval ? SerialOrder.UNKNOWN : putBy;
     long read = Inputs.hashOf(match.digest(), finding);
     if (!SerialOrder.isBefore(state.getUnsaidSince(), date) || read == state.getSeal().getRead()) {

@@ -26,7 +26,7 @@ final class Polls {
   /** On the shard of the price, so that one check finds both changed. */
   static final Channel<Amount> FEE = Channels.named("fees", Amount.class).at("chair");
 
-  static final Channel<Amount> RATE = Channels.named("rates", Amount.class).at("euro");
+  static final Channel<Amount> RATE = Channels.named("rates", Amount.class).asStock().at("euro");
   static final Channel<Amount> LEASE = Channels.named("leases", Amount.class).at("desk");
   static final Channel<Text> OWNER = Channels.named("owners", Text.class).at("desk");
   static final Channel<Text> OK = Channels.named("approvals", Text.class).at("chair");
@@ -221,7 +221,7 @@ final class Polls {
     boolean isPinned = flow.tryRead(PRICE.exactly(price)).isPresent();
     var latest = isPinned ? price : flow.peek(PRICE).orElseThrow();
     flow.call(ASK, new Amount(0));
-    flow.count(LEASE); // A new claim has all of them checked before the next call.
+    flow.count(STOCK); // A new claim has all of them checked before the next call.
     flow.call(ASK, latest);
     return rate * flow.tryRead(PRICE.exactly(latest)).map(Amount::cents).orElse(0L);
   }

@@ -46,7 +46,7 @@ final class Retries {
     var _ = flow.read(FEE);
     flow.call(ASK, new Amount(0));
     flow.sleep(HOUR);
-    flow.count(LEASE);
+    flow.count(Polls.STOCK);
     flow.sleep(HOUR);
     var _ = flow.take(OK);
     return price.cents();

@@ -1,11 +1,11 @@
 package dev.fermata.testkit.review;
 
-import static dev.fermata.testkit.review.Inboxes.CUE;
 import static dev.fermata.testkit.review.Inboxes.INBOX;
 import static dev.fermata.testkit.review.Polls.HOUR;
 import static dev.fermata.testkit.review.Polls.RATE;
 import static dev.fermata.testkit.review.Polls.STOCK;
 
+import dev.fermata.api.Channels;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
 import dev.fermata.testkit.review.Polls.Text;
@@ -18,7 +18,7 @@ final class Swaps {
   static long sleeps(Flow flow, Text unused) {
     var _ = flow.take(INBOX);
     flow.count(RATE); // A migration rewinds it to here.
-    var _ = flow.read(CUE);
+    var _ = flow.read(Channels.named("cues", Polls.Amount.class).asStock().at(""));
     var listener = flow.fork(branch -> branch.read(STOCK));
     flow.sleep(HOUR);
     long woke = flow.now().toEpochMilli();

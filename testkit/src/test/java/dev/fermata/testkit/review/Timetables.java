@@ -98,7 +98,7 @@ final class Timetables {
         var timer =
             flow.spawn(
                 branch -> {
-                  branch.tryRead(Polls.LEASE); // So the sleep begins after the cue is read.
+                  branch.tryRead(CUES.at("none")); // So the sleep begins after the cue is read.
                   branch.sleep(NAP);
                 });
         var answered = asker.ended();

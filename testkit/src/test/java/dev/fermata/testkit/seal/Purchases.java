@@ -109,6 +109,7 @@ final class Purchases {
       case "readFirst" -> !flow.readFirst(OK.ascending(Text::text), 1).isEmpty();
       case "peek at a removal" -> flow.peek(PENDING).isEmpty();
       case "read of a removal" -> flow.tryRead(PENDING).isEmpty();
+      case "list of a removal" -> flow.readAll(PENDING).size() == 1;
       case "count of a removal" -> flow.count(PENDING) == 0;
       default -> throw new IllegalArgumentException(how);
     };
@@ -257,6 +258,17 @@ final class Purchases {
     } while (flow.tryRead(PRICE.exactly(price)).isEmpty());
     flow.take(LAMPS, 2);
     return buy(flow, price.cents());
+  }
+
+  @Workflow
+  static long mayBeCancelled(Flow flow, Text unused) {
+    flow.read(PRICE);
+    flow.receive(BOX);
+    flow.label("stage", "may be cancelled");
+    if (flow.receive(CANCEL, HOUR).isPresent()) {
+      throw flow.abort("cancelled");
+    }
+    return buy(flow, 1);
   }
 
   /** A change at its end makes no difference. One during its sleep has it run again. */

@@ -19,6 +19,7 @@ import static dev.fermata.testkit.seal.Purchases.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Channel;
+import dev.fermata.core.home.tables.Starvation;
 import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
@@ -103,9 +104,18 @@ class SealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"peek at a removal", "read of a removal", "count of a removal"})
+  @ValueSource(
+      strings = {
+        "peek at a removal",
+        "read of a removal",
+        "count of a removal",
+        "list of a removal"
+      })
   void aYesThatIsARemovalBuysAtNoNewPriceEvenIfNoLookHasSeenTheTuple(String how) {
     cluster.put(PENDING, YES);
+    if (how.startsWith("list")) {
+      cluster.put(PENDING, new Text("another"));
+    }
     var run = start("looksOnce", how);
     cluster.take(PENDING, YES, 1);
     cluster.skip(HOUR);
@@ -189,6 +199,34 @@ class SealTest {
     run.send(BOX, "1", YES);
 
     assertThat(run.result(String.class)).isEqualTo("tuple,message");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeoutAfterTheLastReplyStartsAgainAndSealsNothing(boolean cancels) {
+    var run = start("mayBeCancelled", "");
+    run.send(BOX, "1", YES);
+    cluster.skip(Duration.ofMinutes(40));
+    replace(PRICE, 900, 901);
+    cluster.skip(Duration.ofMinutes(59));
+    assertThat(run.isRunning()).isTrue();
+
+    if (cancels) {
+      run.send(CANCEL, "1", YES);
+    }
+    assertThat(run.ending().getReason()).isEqualTo(cancels ? "cancelled" : "");
+  }
+
+  @Test
+  void ifItsTupleKeepsChangingTheWorkflowIsShownAsStarving() {
+    var run = start("mayBeCancelled", "");
+    run.send(BOX, "1", YES);
+    for (int cents = 900; cents < 915; cents++) {
+      replace(PRICE, cents, cents + 1);
+      cluster.skip(HOUR);
+    }
+
+    assertThat(Starvation.isStarving(run.status())).isTrue();
   }
 
   @Test

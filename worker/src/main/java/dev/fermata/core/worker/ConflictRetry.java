@@ -64,6 +64,9 @@ final class ConflictRetry {
   /** By shard: its turns, and its place in a queue. */
   private final Map<Integer, Part> turns = new TreeMap<>();
 
+  /** Whether its last retry may have left an earlier match false, since a reply had followed. */
+  private boolean mustCheck;
+
   private boolean hadOffer;
   private int failedChecks;
   private long tryBegan = NO_TRY;
@@ -168,6 +171,23 @@ final class ConflictRetry {
       chain = null;
       hadOffer = false;
     }
+  }
+
+  /**
+   * Notes a retry that may leave an earlier match false. That needs a turn of its own, since its
+   * next review must see committed tuples.
+   */
+  void retriesInPart() {
+    mustCheck = true;
+    fitsChains = false;
+    leaveChain();
+  }
+
+  /** Whether it must check its claims before its next attempt. It says so once for each retry. */
+  boolean takeMustCheck() {
+    boolean must = mustCheck;
+    mustCheck = false;
+    return must;
   }
 
   void met(Conflict met) {

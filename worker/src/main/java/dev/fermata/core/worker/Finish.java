@@ -89,6 +89,9 @@ record Finish(Run run, Worker worker, ExecutionHandle execution) {
     var conflict = run.conflictRetry.takeConflict();
     if (conflict != null) {
       tryAgain(conflict, ending, parts);
+    } else if (run.conflictRetry.takeMustCheck()) {
+      // An attempt that fails spends the turn, and by the next one the debit is false again.
+      run.verify(execution, () -> {});
     } else if (worker.speculativeReads.distrusts(execution.claims())) {
       // A claim is probably false, so check first. A check costs a fraction of a failed attempt.
       run.verify(execution, () -> worker.speculativeReads.trust(execution.claims()));

@@ -183,6 +183,9 @@ final class Reviewer {
       }
       case RETRY -> {
         run.endReview();
+        if (firstEvent() < ruling.getRetry().getEvent()) {
+          run.conflictRetry.retriesInPart();
+        }
         run.retry(execution, ruling.getRetry().getEvent(), stale, ruling.getRetry().getTerms());
       }
       case RELOAD, KIND_NOT_SET -> {
