@@ -19,6 +19,9 @@ that was busy with other work; the pages say which.
 | [The transcript](transcript.md) | One check for all that reaches a rewound run, in place of the rules for late tuples and messages |
 | [Replay, retry or pause](replay-retry-or-pause.md) | The rule that replaced the transcript, so that no change of data alters what a person has approved |
 | [Judging rewinds](judging-rewinds.md) | The model of that rule with each option that lost, the simulation's oracle, and the planted bugs that it catches |
+| [The seal](the-seal.md) | One rule in place of the guard's evidence, what it costs in pauses, and what no rule can tell |
+| [Times, outputs, guesses and acceptances](times-outputs-and-guesses.md) | What is fresh in a rerun, what is checked before it leaves, and what an operator accepts |
+| [One description of a call](one-description-of-a-call.md) | Why a pulled call and a pushed one are the same |
 | [Peek](peek.md) | Looking without binding: what a peek sees, how it is recorded, and where a message's time is kept |
 | [The order of questions](order-of-questions.md) | How a reply that no run has had keeps its question |
 | [The order of arrival](order-of-arrival.md) | Positions for tuples and for the inputs of a home |
@@ -49,6 +52,9 @@ that was busy with other work; the pages say which.
 
 | The cluster | |
 | --- | --- |
+| [Proofs and the last move](proofs-and-the-last-move.md) | Why every proof of a disk asks for its group's last move |
+| [The memory of replicas](replica-memory.md) | Bounds for the node and not for each shard, and those that are still missing |
+| [Calls that are given up](given-up-calls.md) | Taking a call back from its sender |
 | [Limits](limits/README.md) | Seventeen documented limits that took back a promise, and the verdict on each |
 | [Suspicions](suspicions.md) | What reviewers suspected and had not proved, and what became of each |
 | [The commit protocol](commit-protocol.md) | Two replicated writes between an answer and its ack |

@@ -53,12 +53,16 @@ class SplitRoomTest {
   void soDoesANodeThatHasMissedOne() {
     fleet = Fleet.founded(1, 5, 1, 5);
     putBlobs();
+    fleet.scheduler.runFor(30_000); // A quiet shard's state is flushed that seldom.
     var disk = fleet.machines.get("n5").disk;
     fleet.cutOff.add("n5");
     reshard(2);
     fleet.kill("n5");
     fleet.cutOff.clear();
     fleet.awaitThat("both shards serve", () -> Groups.shardCount(fleet.view()) == 2);
+    assertThat(disk.mount(fleet.scheduler.newLoop()).stateBytes(Groups.ofShard(0)))
+        .as("the state that it has flushed, and so needs no room for")
+        .isGreaterThan(400_000);
     long capacity = disk.usedBytes() * 9 / 8;
     disk.setCapacityBytes(capacity);
 
