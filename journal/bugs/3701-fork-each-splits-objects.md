@@ -10,4 +10,4 @@
 
 **Tests.** `SharersTest.theItemOfAForkEachIsTheObjectThatItsLambdaHasCaptured`.
 
-**Running workflows.** One that has a checkpoint after the fork keeps the copies that it has. One that is replayed across the fork now computes the right thing. If that changes a call or a match that it has recorded, it is paused as `diverged`. If nothing recorded differs, it goes on and commits the right result, and nobody is told that 0.6 would have committed another. The same holds for [3700](3700-new-exception-is-null.md), [3702](3702-removed-entry-takes-new-value.md), [3705](3705-resumed-keys-are-taken-anew.md) and [3707](3707-joiners-share-an-exception.md). Keeping the wrong behaviour for old workflows would have needed a second copier.
+**Running workflows.** One that has a checkpoint after the fork keeps the copies that it has. One that is replayed across the fork now computes the right thing. If that changes a call or a match that it has recorded, it is paused as `diverged`. If nothing recorded differs, it goes on and commits the right result, and nobody is told that 0.6 would have committed another. The same holds for [3700](3700-new-exception-is-null.md), [3705](3705-resumed-keys-are-taken-anew.md) and [3707](3707-joiners-share-an-exception.md). Keeping the wrong behaviour for old workflows would have needed a second copier.

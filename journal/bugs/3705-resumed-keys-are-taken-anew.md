@@ -10,4 +10,6 @@
 
 **Tests.** `JugglerTest`, whose `CopyingMap` returns such copies.
 
+**A fault of the fix (4222).** At first a fork refused those calls too. A tester showed that `forkEach` over `Lists.partition` of a reversed `ImmutableList` then aborted a workflow that 0.6 had parked. Every run makes the same copies, so only checkpoints refuse them now. `PlainJavaTest` has the case.
+
 **Cost.** A view that an override gets from `super` can no longer be saved or copied.

@@ -6,6 +6,6 @@
 
 **Cause.** An entry refers to its map, and each item gets a deep copy.
 
-**Fix.** An entry is attached to its map only if the same walk reaches that map in another way. See [3702](3702-removed-entry-takes-new-value.md). A `subList` still takes its whole list along.
+**Fix.** In a copy, an entry is attached to its map only if the same walk reaches that map in another way. A `subList` still takes its whole list along.
 
 **Tests.** `PlainJavaTest.anEntryIsCopiedWithoutAMapThatNothingElseLeadsTo`.

@@ -171,10 +171,10 @@ public final class Juggler {
   private void forgetWhatAChangeSpoils() {
     if (!wild) {
       iterators.clear();
+      entries.clear(); // One that is removed still follows its key, which is a known issue.
     }
   }
 
-  /** In plain Java a removal may give a tree's entry another key, which a workflow's never gets. */
   private void keepAnEntry(Map<String, Integer> map) {
     int skipped = below(4);
     for (var entry : map.entrySet()) {

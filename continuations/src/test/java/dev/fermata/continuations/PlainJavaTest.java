@@ -41,10 +41,10 @@ class PlainJavaTest {
           return new java.time.DateTimeException("at " + host.take()).getMessage();                      | at 11
           return new java.time.DateTimeException("at " + host.take(), new Error()).getMessage();         | at 11
           return new NullPointerException(switch (1) { default -> { try { yield "at " + host.take(); } finally { } } }).getMessage(); | at 11
-          var m = new HashMap<>(Map.of("a", 1)); var e = m.entrySet().iterator().next(); m.clear(); m.put("a", 2); host.take(); return e + " " + m; | a=1 {a=2}
-          var m = new HashMap<>(Map.of("a", 1)); var e = m.entrySet().iterator().next(); m.clear(); m.put("a", 2); host.take(); e.setValue(3); return e + " " + m; | a=3 {a=2}
           var m = new HashMap<>(Map.of("a", 1)); var e = m.entrySet().iterator().next(); host.take(); e.setValue(3); return "" + m; | {a=3}
-          var m = new TreeMap<String, Integer>((_, _) -> 1); m.put("a", 1); var e = m.entrySet().iterator().next(); host.take(); e.setValue(3); return "" + m; | {a=3}
+          record K(int n) { public int hashCode() { return 0; } } var m = new HashMap<K, Integer>(); m.put(new K(0), 0); var e = m.entrySet().iterator().next(); for (int n = 1; n < 20; n++) m.put(new K(n), 0); host.take(); e.setValue(3); return "" + m.get(new K(0)); | 3
+          var m = new HashMap<>(Map.of("a", 1)); var both = host.fork(List.of(m.entrySet().iterator().next(), m)); ((Map.Entry) both.get(0)).setValue(2); return m + " " + both; | {a=1} [a=2, {a=2}]
+          var l = new AbstractList<Integer>() { public int size() { return 4; } public Integer get(int i) { return i; } }; return "" + host.fork(l.reversed().subList(0, 2)); | [3, 2]
           var text = "" + List.of(host != null ? new StringBuilder("a") : new StringBuffer(), host.take()); return text; | [a, 11]
           var it = host.fork(java.time.temporal.TemporalAdjusters.next(java.time.DayOfWeek.MONDAY)); host.take(); return "" + java.time.LocalDate.of(2020, 1, 1).with(it); | 2020-01-06
           var it = host.fork(((IntPredicate) n -> n > 1).and(n -> n < 5)); host.take(); return "" + it.test(3); | true

@@ -80,16 +80,12 @@ final class Builder implements Steps {
 
   /** Gives entries and cursors their places in collections, which are whole by now. */
   private void reconnect() {
-    var attachments = new ArrayList<LiveEntries.Attachment>(0);
     for (Object numbered : byNumber) {
       switch (Postponed.valueOf(numbered)) {
-        case LiveEntries.Attachment attachment -> attachments.add(attachment);
+        case LiveEntries.Attachment attachment -> attachment.apply();
         case Cursor<?> cursor -> cursor.resume();
         case null, default -> {}
       }
-    }
-    if (!attachments.isEmpty()) {
-      LiveEntries.attach(attachments);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.runtime.Entry;
 import dev.fermata.continuations.runtime.Frames;
 import dev.fermata.continuations.runtime.Halt;
@@ -158,6 +159,9 @@ public final class Codec {
     if (scalar != null) {
       return scalar;
     }
+    if (Derived.isDerived(value.getClass())) {
+      return CollectionShapes.REPEATABLE_DERIVED;
+    }
     List<?> parts = shapes.isHosts(value.getClass()) ? host.takeApart(value) : null;
     return parts != null ? hosted(parts, host) : shapes.exactlyOf(value);
   }
@@ -165,6 +169,9 @@ public final class Codec {
   private Shape shapeNamed(String name, HostObjects host) {
     if (name.equals(Shapes.HOSTED)) {
       return hosted(List.of(), host);
+    }
+    if (name.equals(CollectionShapes.DERIVED.name())) {
+      return CollectionShapes.REPEATABLE_DERIVED;
     }
     return name.equals(constants.innerShape.name()) ? constants.innerShape : shapes.named(name);
   }

@@ -47,11 +47,17 @@ final class CollectionShapes {
               Object.class,
               HOLDER,
               value -> new Parts(Derived.partsOf(value)),
-              p -> {
-                requireRepeatable(p);
-                return Recipe.named(p.get(0)).make(operandsOf(p));
-              })
+              p -> Recipe.named(p.get(0)).make(operandsOf(p)))
           .named("Derived");
+
+  /** For checkpoints. Every run makes the same copies, but only some runs make a restore. */
+  static final Shape REPEATABLE_DERIVED =
+      built(
+              Object.class,
+              HOLDER,
+              value -> repeatable(DERIVED.head().apply(value)),
+              p -> DERIVED.create().apply(repeatable(p)))
+          .named(DERIVED.name());
 
   static {
     collection(ArrayList.class, _ -> Parts.NONE, _ -> new ArrayList<>());
@@ -124,10 +130,11 @@ final class CollectionShapes {
   private CollectionShapes() {}
 
   /** Refuses the parts of a derived value if a program's own method has had a say in it. */
-  static void requireRepeatable(Parts derived) {
+  private static Parts repeatable(Parts derived) {
     if (!Recipe.named(derived.get(0)).isRepeatable(operandsOf(derived))) {
       throw new Shape.Unfit("It is a view of a view of your own collection: keep a copy instead");
     }
+    return derived;
   }
 
   private static @Nullable Object[] operandsOf(Parts derived) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.ClassNames;
-import dev.fermata.continuations.library.Derived;
 import dev.fermata.continuations.library.Joiners;
 import dev.fermata.continuations.library.Portable;
 import java.lang.reflect.Field;
@@ -66,8 +65,6 @@ final class ExactShapes {
 
   static {
     BY_NAME.put(CONSTANT.name(), CONSTANT);
-    List.of(new LiveEntries().shape, LiveEntries.ATTACHMENT)
-        .forEach(shape -> BY_NAME.put(shape.name(), shape));
     TreeShapes.ALL.forEach(shape -> BY_NAME.put(shape.name(), shape));
     List.of(
             BigDecimal.class,
@@ -165,8 +162,6 @@ final class ExactShapes {
           throw new Shape.Unfit("Only this JVM knows it by its name: keep the name instead");
       case Throwable thrown when hasFieldsOfTheJdk(thrown.getClass()) ->
           throw new Shape.Unfit("It has fields that only the JDK can set: keep what it tells");
-      case Object _ when Derived.isDerived(value.getClass()) ->
-          CollectionShapes.requireRepeatable(new Parts(Derived.partsOf(value)));
       default -> {}
     }
   }

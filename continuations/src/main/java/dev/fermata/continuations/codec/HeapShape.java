@@ -3,7 +3,6 @@ package dev.fermata.continuations.codec;
 import static dev.fermata.continuations.codec.Shape.Kind.MUTABLE;
 
 import dev.fermata.continuations.codec.Shape.Parts;
-import dev.fermata.continuations.library.JdkField;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;

@@ -1,15 +1,9 @@
 package dev.fermata.continuations.codec;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.fermata.continuations.codec.Shape.Kind;
 import dev.fermata.continuations.codec.Shape.Parts;
 import dev.fermata.continuations.library.Live;
-import dev.fermata.continuations.library.Views;
-import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,89 +11,50 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Takes apart the {@link Live} entries of one walk. Each is first written as if it had been removed
- * from its map, with a plain entry in place of the JDK's node. If the walk reaches its map too, an
- * {@link Attachment} follows. So an entry never takes a map along that nothing else could see.
+ * Takes apart the {@link Live} entries of one copy. Each is first copied without its map. If the
+ * walk reaches that map too, an {@link Attachment} follows. So the entries of a map do not each
+ * take the whole map along to their branches.
  */
 @SuppressWarnings({"unchecked", "rawtypes"}) // Keys and values are of any type here.
 final class LiveEntries {
-  /** Says that an entry is the one at this position of its map. */
-  record Attachment(Live entry, Map map, int position) {}
+  record Attachment(Live entry, Map map) {
+    void apply() {
+      entry.attach(map);
+    }
+  }
 
   static final Shape ATTACHMENT =
       Shape.built(
-              Attachment.class,
-              Kind.MUTABLE,
-              it -> Parts.of(it.entry, it.map, it.position),
-              p -> new Attachment(p.get(0), p.get(1), p.<Integer>get(2)))
-          .named("EntryAttachment");
+          Attachment.class,
+          Kind.MUTABLE,
+          it -> Parts.of(it.entry, it.map),
+          p -> new Attachment(p.get(0), p.get(1)));
 
-  final Shape shape =
+  static final Shape ALONE =
       Shape.built(
-              Live.class,
-              Kind.MUTABLE,
-              it -> Parts.of(it.getKey(), it.lastSeen(), it.isReadOnly(), savableNodeOf(it)),
-              p ->
-                  new Live(p.get(0), p.get(1), p.<Boolean>get(2), Collections.emptyMap(), p.get(3)))
-          .named("LiveEntry");
+          Live.class,
+          Kind.MUTABLE,
+          it -> Parts.of(it.getKey(), it.getValue()),
+          p -> new Live(new LinkedHashMap<>(), p.get(0), p.get(1)));
 
-  private final IdentityHashMap<Object, SimpleEntry> standIns = new IdentityHashMap<>();
-  private final List<Live> withJdkNodes = new ArrayList<>();
+  private final List<Live> alone = new ArrayList<>(0);
 
-  static boolean isOne(Object value) {
-    return value instanceof Live entry && entry.node() != null;
+  /** Whether the value is an entry that is to have the shape {@link #ALONE}. */
+  boolean takes(Object value) {
+    if (value instanceof Live entry
+        && (entry.viewed().getClass() == LinkedHashMap.class
+            || entry.viewed().getClass() == TreeMap.class)) {
+      alone.add(entry);
+      return true;
+    }
+    return false;
   }
 
   /** Returns what must follow the walk, given which maps it has reached. */
   List<Attachment> attachments(Predicate<Object> isReached) {
-    var positions = new IdentityHashMap<Map, IdentityHashMap<Object, Integer>>();
-    var attachments = new ArrayList<Attachment>();
-    for (Live entry : withJdkNodes) {
-      var map = (Map) Views.originOf(entry);
-      if (isPlain(map) && isReached.test(map)) {
-        var position = positions.computeIfAbsent(map, LiveEntries::positionsIn).get(entry.node());
-        if (position != null) {
-          attachments.add(new Attachment(entry, map, position));
-        }
-      }
-    }
-    return attachments;
-  }
-
-  /** Must wait until the maps are whole, since filling one again makes new nodes. */
-  static void attach(List<Attachment> attachments) {
-    var nodes = new IdentityHashMap<Map, Object[]>();
-    for (var it : attachments) {
-      var ofItsMap = nodes.computeIfAbsent(it.map, map -> map.entrySet().toArray());
-      it.entry.attach(it.map, (Map.Entry) ofItsMap[it.position]);
-    }
-  }
-
-  private Map.Entry savableNodeOf(Live entry) {
-    Map.Entry node = requireNonNull(entry.node());
-    if (!Shapes.isJdk(node.getClass()) || CollectionShapes.BY_TYPE.containsKey(node.getClass())) {
-      return node;
-    }
-    Object map = Views.originOf(entry);
-    if (!isPlain(map) && !neverChanges(map)) {
-      throw new Shape.Unfit("Its map cannot be saved: keep its key and its value instead");
-    }
-    withJdkNodes.add(entry);
-    return standIns.computeIfAbsent(node, _ -> new SimpleEntry(node));
-  }
-
-  private static boolean isPlain(Object map) {
-    return map.getClass() == LinkedHashMap.class || map.getClass() == TreeMap.class;
-  }
-
-  private static boolean neverChanges(Object map) {
-    var shape = CollectionShapes.BY_TYPE.get(map.getClass());
-    return shape != null && shape.kind() == Kind.HOLDER;
-  }
-
-  private static IdentityHashMap<Object, Integer> positionsIn(Map<?, ?> map) {
-    var positions = new IdentityHashMap<Object, Integer>();
-    map.entrySet().forEach(node -> positions.put(node, positions.size()));
-    return positions;
+    return alone.stream()
+        .filter(entry -> isReached.test(entry.viewed()))
+        .map(entry -> new Attachment(entry, entry.viewed()))
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import dev.fermata.continuations.library.ListCursor;
 import dev.fermata.continuations.library.Live;
 import dev.fermata.continuations.library.PassingCursor;
 import dev.fermata.continuations.library.QueueCursor;
+import dev.fermata.continuations.library.ReadOnlyEntry;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Entry;
 import java.lang.reflect.Method;
@@ -41,6 +42,7 @@ final class Shapes {
           QueueCursor.class,
           EnumCursor.class,
           PassingCursor.class,
+          ReadOnlyEntry.class,
           Entries.class,
           Live.class);
 

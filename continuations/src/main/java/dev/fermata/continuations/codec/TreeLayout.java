@@ -1,6 +1,5 @@
 package dev.fermata.continuations.codec;
 
-import dev.fermata.continuations.library.JdkField;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shapes that keep a tree's {@link TreeLayout}. A search shows that layout if several keys
- * equal the one sought, or if a key has changed in place. A map's entries show it too, since a
- * removal moves keys between them.
+ * equal the one sought, or if a key has changed in place.
  */
 @SuppressWarnings({"unchecked", "rawtypes", "NonApiType"}) // Keys are of any type here.
 final class TreeShapes {
@@ -34,7 +33,7 @@ final class TreeShapes {
   /** Null unless it is a tree whose layout could show. */
   static @Nullable Shape of(Object value) {
     if (value.getClass() == TreeMap.class) {
-      return ((TreeMap) value).isEmpty() ? null : OF_MAP;
+      return mayShowLayout(((TreeMap) value).navigableKeySet()) ? OF_MAP : null;
     } else if (value.getClass() == TreeSet.class && mayShowLayout((TreeSet) value)) {
       return TreeLayout.mapBehind((TreeSet) value) == null ? null : OF_SET;
     }

@@ -1,6 +1,7 @@
 package dev.fermata.continuations.codec;
 
 import dev.fermata.continuations.codec.Shape.Parts;
+import dev.fermata.continuations.library.Live;
 import dev.fermata.continuations.runtime.Continuation;
 import dev.fermata.continuations.runtime.Location;
 import java.util.ArrayDeque;
@@ -39,7 +40,8 @@ final class Walk {
 
   /**
    * With {@code exactly}, inner constants, interned strings and boxes made with {@code new} are not
-   * treated as leaves, and {@code shapeOf} gets them.
+   * treated as leaves, and {@code shapeOf} gets them. Without it, which is for a copy, entries go
+   * without their maps where they can.
    */
   Walk(Constants constants, boolean exactly, Function<Object, Shape> shapeOf, Steps steps) {
     this.exactly = exactly;
@@ -97,12 +99,16 @@ final class Walk {
       steps.leaf(value);
     } else if (path.size() == MAX_DEPTH) {
       throw new Shape.Unfit("It is nested too deeply: use a list instead of a chain");
-    } else if (LiveEntries.isOne(value) && !constants.isInner(value)) {
-      entries = entries == null ? new LiveEntries() : entries;
-      begin(value, entries.shape);
+    } else if (!exactly && value instanceof Live && entries().takes(value)) {
+      begin(value, LiveEntries.ALONE);
     } else {
       begin(value, shapeOf.apply(value));
     }
+  }
+
+  private LiveEntries entries() {
+    entries = entries == null ? new LiveEntries() : entries;
+    return entries;
   }
 
   private void begin(Object value, Shape shape) {

@@ -38,7 +38,8 @@ public final class Entries<K, V> extends AbstractSet<Map.Entry<K, V>> implements
 
       @Override
       public Map.Entry<K, V> next() {
-        return Live.of(map, entries.next());
+        var entry = entries.next();
+        return new Live<>(map, entry.getKey(), entry.getValue());
       }
 
       @Override

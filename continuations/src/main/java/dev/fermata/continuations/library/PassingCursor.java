@@ -75,7 +75,7 @@ public final class PassingCursor<E> implements Iterator<E>, View {
     return (E)
         switch (mode) {
           case AS_THEY_ARE, READ_ONLY -> next;
-          case READ_ONLY_ENTRIES -> Live.of(Map.of(), (Map.Entry<Object, Object>) next, true);
+          case READ_ONLY_ENTRIES -> new ReadOnlyEntry<>((Map.Entry<?, ?>) next);
           case KEYS -> ((Map.Entry<?, ?>) next).getKey();
           case VALUES -> ((Map.Entry<?, ?>) next).getValue();
         };

@@ -11,22 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinedFailure {
   private JoinedFailure() {}
 
-  /**
-   * Returns the failure of {@code failed}. One that cannot be copied goes to its first joiner
-   * alone. No checkpoint can hold it either, so a replay always finds out again who that was.
-   */
+  /** Returns the failure of {@code failed}. Its joiners share one that cannot be copied. */
   static Reply.Failure handOver(
-      Branch failed, Reply.Failure failure, Branch joiner, UnaryOperator<@Nullable Object> copier) {
-    if (failed.onlyJoiner == joiner) {
-      return failure;
-    }
-    if (failed.onlyJoiner != null) {
-      throw new Stop(
-          Stop.HALTED,
-          ("%s: two branches join one that has failed with a %s, which cannot be copied. Catch it"
-                  + " in that branch, and throw an exception of your own without it.")
-              .formatted(joiner.location(), failure.exception().getClass().getName()));
-    }
+      Branch failed, Reply.Failure failure, UnaryOperator<@Nullable Object> copier) {
     try {
       var copy = (Throwable) Objects.requireNonNull(copier.apply(failure.exception()));
       failed.outcome = new Reply.Failure(copy, failure.where());
@@ -34,7 +21,6 @@ final class JoinedFailure {
       if (!halt.isOnlyUncopyable()) {
         throw halt;
       }
-      failed.onlyJoiner = joiner;
     }
     return failure;
   }

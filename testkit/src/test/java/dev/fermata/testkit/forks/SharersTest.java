@@ -28,13 +28,10 @@ class SharersTest {
   }
 
   @Test
-  void anExceptionThatCannotBeCopiedGoesToOneJoinerOnly() {
-    var one = cluster.start("unparsed", new Joiners(List.of("a")));
-    var two = cluster.start("unparsed", new Joiners(List.of("a", "b")));
+  void anExceptionThatCannotBeCopiedReachesEveryJoiner() {
+    var run = cluster.start("unparsed", new Joiners(List.of("a", "b")));
     cluster.skip(Duration.ofSeconds(5));
 
-    assertThat(one.result(String.class)).isEqualTo("[7]");
-    assertThat(two.abortReason()).isEqualTo("halted");
-    assertThat(two.ending().getDetail()).contains("two branches join one that has failed");
+    assertThat(run.result(String.class)).isEqualTo("[7, 7]");
   }
 }
