@@ -118,4 +118,5 @@ A range and an equality are each stated twice: as a test in `Patterns`, and as a
 So with `Budgets.checksIndexes`, `IndexCheck` compares all that the index lists from a page's first row on with a scan that uses no index, for reads and for finds.
 
 The simulation turns it on where the budgets are tiny and tasks take no time, which is about four runs in nine. Elsewhere its scans would be charged as the node's work.
+Its reads go through `Store.audit`, so they do not count against the bound on a task's reads, while the page's own do. At first they did count. Forty seeds passed, and the full run then failed that bound in ten.
 The planted bug `index-skips-its-bound` is such a skipped row.

@@ -25,6 +25,11 @@ public interface Store {
   /** Visits the entries from {@code from} up to but without {@code to}, in order. */
   void scan(byte[] from, byte[] to, Visitor visitor);
 
+  /** Runs a check that only a simulation makes, and whose reads are no part of the node's work. */
+  default void audit(Runnable check) {
+    check.run();
+  }
+
   /** A store as it was at one moment. Any one thread at a time may scan it. */
   interface Frozen {
     void scan(byte[] from, byte[] to, Visitor visitor);

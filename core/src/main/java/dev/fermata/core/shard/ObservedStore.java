@@ -36,6 +36,11 @@ final class ObservedStore implements Store {
   }
 
   @Override
+  public void audit(Runnable check) {
+    store.audit(check);
+  }
+
+  @Override
   public Frozen freeze() {
     return store.freeze();
   }

@@ -316,6 +316,11 @@ public final class Channels {
         : null;
   }
 
+  /** See {@link Store#audit}. */
+  public void audit(Runnable check) {
+    store.audit(check);
+  }
+
   public void save() {
     writeBack();
     if (savedAge != lastAge) {

@@ -18,8 +18,15 @@ import java.util.List;
 final class IndexCheck {
   private IndexCheck() {}
 
-  /** Checks the rows from this one on, under the keys that no split has given away. */
+  /**
+   * Checks the rows from this one on, under the keys that no split has given away. It fills caches,
+   * so it must follow the page's own reads.
+   */
   static void run(Space space, Query query, RowId from) {
+    space.channels.audit(() -> compare(space, query, from));
+  }
+
+  private static void compare(Space space, Query query, RowId from) {
     var matches = Patterns.matcher(query.getPattern());
     var listed = new ArrayList<RowId>();
     space.channels.sorted.visit(

@@ -119,9 +119,6 @@ final class MatchFinder {
     var slice = slice();
     var query = Query.newBuilder().setPattern(pattern).build();
     var from = RowId.ofCursor(find.getAfter());
-    if (budgets.checksIndexes()) {
-      IndexCheck.run(space, query, from);
-    }
     space.channels.sorted.visit(
         query,
         from,
@@ -137,6 +134,9 @@ final class MatchFinder {
           }
           return true;
         });
+    if (budgets.checksIndexes()) {
+      IndexCheck.run(space, query, from);
+    }
     return page.found(false);
   }
 

@@ -158,14 +158,14 @@ final class PageBuilder {
     if (read.getChangedOnly()) {
       return fillChanged();
     } else if (ordering != null || (query.getEveryKey() && space.channels.sorted.canList(query))) {
-      if (budgets.checksIndexes()) {
-        IndexCheck.run(space, query, from);
-      }
       space.channels.sorted.visit(
           query,
           from,
           Math.min(read.getLimit(), budgets.sliceTuples()) + 1,
           (row, stored) -> examine(row, stored, slice));
+      if (budgets.checksIndexes()) {
+        IndexCheck.run(space, query, from);
+      }
       return page.getNext().isEmpty();
     }
     return query.getEveryKey() ? fillFromEveryKey(slice) : fillFrom(from, slice);

@@ -19,6 +19,7 @@ final class MeteredStore implements Store {
   private final Bounds bounds;
   private long task;
   private int reads;
+  private boolean isAuditing;
 
   MeteredStore(Store real, MemoryLoop loop, World world, Bounds bounds) {
     this.real = real;
@@ -72,6 +73,16 @@ final class MeteredStore implements Store {
         });
   }
 
+  @Override
+  public void audit(Runnable check) {
+    isAuditing = true;
+    try {
+      check.run();
+    } finally {
+      isAuditing = false;
+    }
+  }
+
   /** The replica's own image, as in a real node. The default would copy the store in one task. */
   @Override
   public Frozen freeze() {
@@ -86,6 +97,9 @@ final class MeteredStore implements Store {
   }
 
   private void countRead(int bytes) {
+    if (isAuditing) {
+      return;
+    }
     loop.charge(1, bytes);
     followTask();
     if (task != 0 && ++reads == bounds.taskSteps() + 1) {
