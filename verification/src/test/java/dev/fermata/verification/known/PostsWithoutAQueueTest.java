@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PostsWithoutAQueueTest {
   private static final String FALLING_BEHIND = "answers that 'bank' posts are falling behind";
 
-  private final Surge surge = Surge.unlimited(1);
+  private final Surge surge = Surge.unlimited();
 
   @Test
   void batchesAreAccepted() {

@@ -45,8 +45,8 @@ final class Surge {
   private final List<Offer> offers = new ArrayList<>();
   private int offered;
 
-  private Surge(int shards, Map<String, Integer> limits, Map<String, CallRate> rates) {
-    cluster = new SoloCluster(1, shards, _ -> this::serve);
+  private Surge(Map<String, Integer> limits, Map<String, CallRate> rates) {
+    cluster = new SoloCluster(1, 1, _ -> this::serve);
     scheduler = cluster.scheduler();
     var urls = Map.of("bank", "http://bank", "shop", "http://shop");
     var settings = new ServiceSettings(urls, limits, rates, Set.of());
@@ -55,16 +55,16 @@ final class Surge {
     scheduler.runFor(10_000);
   }
 
-  static Surge unlimited(int shards) {
-    return new Surge(shards, Map.of(), Map.of());
+  static Surge unlimited() {
+    return new Surge(Map.of(), Map.of());
   }
 
   static Surge withBankLimit(int limit) {
-    return new Surge(1, Map.of("bank", limit), Map.of());
+    return new Surge(Map.of("bank", limit), Map.of());
   }
 
   static Surge withBankRate(String rate) {
-    return new Surge(1, Map.of(), Map.of("bank", ServiceLimits.parseRate(rate)));
+    return new Surge(Map.of(), Map.of("bank", ServiceLimits.parseRate(rate)));
   }
 
   static ByteString order(int timeoutSeconds) {
