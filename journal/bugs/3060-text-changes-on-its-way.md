@@ -18,4 +18,4 @@ A request's `Content-Type` decides, and a claim has the exact `text` of each req
 
 ## Cost
 
-A claim has a text request twice, as `text` and as `body`. A handler that answers an `@Http.Body` of an enum, a UUID or a time must return that value's JSON.
+A claim has a text request twice, as `text` and as `body`. The fix caused [4224](4224-old-worker-gets-a-string.md) and [4226](4226-typed-enum-answer-is-refused.md).

@@ -125,3 +125,11 @@ def test_a_name_server_that_is_slower_than_a_connection_is_waited_out(nodes):
         console.log(String(await named.count({{ type: "none" }})));
         await named.close()"""
     assert python(nodes, in_python) == typescript(nodes, in_typescript) == ["0"]
+
+
+def test_python_computes_with_prices_of_any_scale_and_keeps_those_that_it_passes_on(nodes):
+    source = """
+        prices = fermata.from_json('{"all": [19.99, 10.50]}')
+        print(round(sum(prices["all"]) * 1.0, 2), fermata.to_json(prices))
+        """
+    assert python(nodes, source) == ["30.49", '{"all":[19.99,10.50]}']

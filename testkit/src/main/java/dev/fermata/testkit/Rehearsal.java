@@ -82,12 +82,6 @@ final class Rehearsal {
     }
   }
 
-  private static final String SEALED =
-      """
-      %s: It would run again past an output, and so would be paused at the reply that it awaits \
-      here. The fix in the program is to match after the last reply, and to make no call and show \
-      no label or progress after that match.""";
-
   /** Ends a run that would poll or sleep for ever. */
   private static final int MAX_WAITS = 10_000;
 
@@ -154,7 +148,13 @@ final class Rehearsal {
         return harm;
       } else if (rehearsal.sealedAt != null
           && scene.whole().getConversation().getHeardUntil() > 0) {
-        return Optional.of(new Harm.Paused(SEALED.formatted(rehearsal.sealedAt)));
+        return Optional.of(
+            new Harm.Paused(
+                """
+      %s: It would run again past an output, and so would be paused at the reply that it awaits \
+      here. The fix in the program is to match after the last reply, and to make no call and show \
+      no label or progress after that match."""
+                    .formatted(rehearsal.sealedAt)));
       }
       late = late.isPresent() || !mayBeLate ? late : harm;
       if (!rehearsal.hasFurtherVariants) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The route by which workers pull the calls of a service that has no address. */
 final class ClaimRoutes {
   private static final long USUAL_LEASE_MILLIS = 30_000;
-  private static final Pattern JSON_TYPE = Pattern.compile("(?i)[^;]*[/+]json\\s*(;.*)?");
+  private static final Pattern JSON_TYPE =
+      Pattern.compile("(?i)[^;]*[/+-]json([-+][^;]*)?\\s*(;.*)?");
 
   private ClaimRoutes() {}
 

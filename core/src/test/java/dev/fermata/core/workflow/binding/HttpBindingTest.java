@@ -10,6 +10,7 @@ import dev.fermata.api.Http;
 import dev.fermata.api.Operation;
 import dev.fermata.core.schema.Answer;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -37,6 +38,8 @@ class HttpBindingTest {
   record Form(@Http.Header("Content-Type") String type, String note, int amount) {}
 
   record Text(@Http.Body String text) {}
+
+  record Day(@Http.Body DayOfWeek day) {}
 
   record Numbers(@Http.Body List<Integer> numbers) {}
 
@@ -170,6 +173,12 @@ class HttpBindingTest {
     return "%s %s %s %s"
         .formatted(
             http.getMethod(), http.getTarget(), headers.toList(), request.body().toStringUtf8());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MONDAY", "\"MONDAY\""})
+  void aBodyThatIsAnEnumMayComeAsTextOrAsJson(String body) {
+    assertThat(read(200, body, Day.class)).isEqualTo(new Day(DayOfWeek.MONDAY));
   }
 
   private static Object read(int status, String body, Class<?> type) {

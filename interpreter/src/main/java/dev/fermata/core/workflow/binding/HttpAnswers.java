@@ -130,10 +130,20 @@ public final class HttpAnswers {
         yield HttpShape.value(named.map(HttpHeader::getValue).toList(), type).withScale();
       }
       case BODY ->
-          part.isText()
+          part.isText() || isBareString(body, type)
               ? new Json.Text(body.toStringUtf8()).withScale()
               : body.isEmpty() ? HttpShape.value(List.of(), type).withScale() : body;
       case QUERY -> Json.Literal.NULL.withScale();
     };
+  }
+
+  /** An enum, a UUID or a time is a string in JSON, and may come as text without its quotes. */
+  private static boolean isBareString(ByteString body, JsonType type) {
+    var text = body.toStringUtf8().strip();
+    return HttpShape.present(type) instanceof Scalar scalar
+        && scalar.kind == Scalar.Kind.STRING
+        && !text.isEmpty()
+        && !text.equals("null")
+        && text.indexOf('"') < 0;
   }
 }
