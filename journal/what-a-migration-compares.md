@@ -12,7 +12,11 @@ A model that wrote none of the code found seven ways in which a migration moved 
 | | The records, for those that it does not | `Premises`, which cuts the journal |
 | | The typed patterns and the staged tuples | The claims, or `Premises` where there are none ([912](bugs/912-migration-keeps-a-false-timeout.md), [917](bugs/917-migrated-report-misses-tuples.md)) |
 | | The code of the records, where it is made again | `Premises` ([991](bugs/991-migration-into-a-conflict.md)) |
-| A reply | The calls before it | `AskedQuestions`, or `ReplyCheck` if it comes later ([993](bugs/993-migration-moves-a-reply.md)) |
+| A peek | The typed pattern, and the code of its record | `PeekPremises` ([4027](bugs/4027-migration-keeps-unfit-inputs.md)) |
+| A staged take or put | The fields of its record | `FieldsAtRisk` ([4026](bugs/4026-going-back-aborts-as-unknown-field.md)) |
+| A patch | Where each branch of the old program stands | `PassedPlaces` ([4020](bugs/4020-patch-false-at-unreached-place.md)) |
+| A reply | The timeout of its wait | `SlowReplies` ([4024](bugs/4024-shorter-timeout-is-not-checked.md)) |
+| | The calls before it | `AskedQuestions`, or `ReplyCheck` if it comes later ([993](bugs/993-migration-moves-a-reply.md)) |
 | An answer | Its record | The replay, or `UnreadAnswers` beyond it ([916](bugs/916-migration-skips-a-cut-off-answer.md)) |
 | | The same, if it comes meanwhile | The compare-and-set ([911](bugs/911-post-races-a-migration.md)) |
 | | The terms under which it was recorded | `AnswerTerms` ([990](bugs/990-migration-invents-an-answer.md)) |

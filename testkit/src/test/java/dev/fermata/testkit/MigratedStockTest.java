@@ -26,6 +26,8 @@ class MigratedStockTest {
     assertThatThrownBy(run::migrate).hasMessageContaining("the count may be wrong");
     run.migrate(new Migrator.Options(false, true));
     review.answer(new Unit(0));
+    assertThat(run.paused().getDetail()).contains("the answer to boss/review");
+    run.waive();
     assertThat(run.result(Long.class)).isOne();
     assertThat(boss.requests()).hasSize(1);
   }

@@ -63,6 +63,9 @@ final class CarriedFields {
   /** A tuple as it will be committed, and the record that wrote it. */
   private record Put(String channel, Class<?> record, ByteString tuple, long copies) {}
 
+  /** A taken tuple that has fields which its record lacks, and is not put back. */
+  record Held(String channel, ByteString tuple) {}
+
   private final OwnChannels channels;
   private final ChannelTypes types;
   private final ByteString input;
@@ -181,6 +184,13 @@ final class CarriedFields {
         });
     Budget.TUPLE_BYTES.check(restored.stream().mapToLong(it -> it.getTuple().size()).sum());
     return restored;
+  }
+
+  List<Held> held() {
+    return channels.notes().stream()
+        .filter(it -> Note.HELD.isKindOf(it) && it.getChange() > 0)
+        .map(it -> new Held(it.getChannel().getKey().substring(DIGEST_CHARS), it.getTuple()))
+        .toList();
   }
 
   /** A consumer's tuple, with the key that was added to it if the record reads that. */

@@ -62,6 +62,10 @@ public final class Mailboxes {
     }
   }
 
+  public boolean has(String mailbox) {
+    return bodies.containsKey(mailbox);
+  }
+
   Class<? extends Record> bodyOf(String mailbox) {
     var body = bodies.get(mailbox);
     if (body == null) {

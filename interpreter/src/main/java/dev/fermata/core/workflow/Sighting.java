@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Stored;
 import dev.fermata.core.schema.journal.Finding;
 import dev.fermata.core.workflow.binding.Decoder;
+import dev.fermata.core.workflow.matching.PassedOver;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -42,6 +44,12 @@ record Sighting(Wait.Peeking peek, ByteString stored) {
     }
     var type = peek.asked().pattern().channel().type();
     return stored.isEmpty() ? Optional.empty() : Optional.of(Decoder.TUPLE.decode(stored, type));
+  }
+
+  /** Whether the peek's pattern matches these tuples. Another program may have seen them. */
+  boolean matches() {
+    var fit = new RecordFit(peek.asMatch(), new MalformedTuples(), ByteString.EMPTY);
+    return PassedOver.picksMatch(finding(), List.of(peek.want()), fit);
   }
 
   boolean fits(MalformedTuples malformed) {

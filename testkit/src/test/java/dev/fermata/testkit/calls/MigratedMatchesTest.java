@@ -3,6 +3,7 @@ package dev.fermata.testkit.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +128,6 @@ class MigratedMatchesTest {
     versions.start("return \"[[old|new]] \" + tell(flow, flow.count(NAMES)) + hold(flow, \"\");");
 
     assertThat(versions.migrate(false)).isEmpty();
-    versions.waiveTheSeal();
     assertThat(versions.finish()).isEqualTo("new 1");
   }
 
@@ -143,7 +143,7 @@ class MigratedMatchesTest {
   }
 
   @Test
-  void aTakeThatIsMadeAgainAfterACountMustMeetTheSameOwnTuples() {
+  void aTakeAfterACountIsNotMadeAgain() {
     versions.put("a", "{'text': 'committed'}");
     versions.start(
         """
@@ -152,8 +152,9 @@ class MigratedMatchesTest {
         return hold(flow, tell(flow, flow.take(A).text()));
         """);
 
-    assertThat(versions.migrate(false))
-        .contains("a match on a that a call with side effects has followed");
+    assertThat(versions.migrate(false)).isEmpty();
+    assertThat(versions.finish()).isEqualTo("committed");
+    assertThat(versions.cluster.status("w").getRewinds()).isZero();
   }
 
   @ParameterizedTest
@@ -184,6 +185,19 @@ class MigratedMatchesTest {
 
     assertThat(versions.migrate(false)).isEmpty();
     assertThat(versions.finish()).isEqualTo("new HIGH");
+  }
+
+  @Test
+  void aReportThatHasMadeNoCallCountsAgain() {
+    versions.readOnly = true;
+    versions.put("a", "{'text': ''}");
+    versions.start(
+        "long all = flow.count(A); flow.sleep(Duration.ofSeconds(90)); return \"[[old|new]] \" + all;");
+    versions.put("a", "{'text': ''}");
+
+    assertThat(versions.migrate(false)).isEmpty();
+    versions.cluster.pass(Duration.ofSeconds(40));
+    assertThat(versions.cluster.result("w")).isEqualTo("new 2");
   }
 
   private void assertThatAReportMustLookAgainFor(String figure) {

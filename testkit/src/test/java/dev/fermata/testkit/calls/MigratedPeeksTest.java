@@ -52,6 +52,39 @@ class MigratedPeeksTest {
     assertThat(versions.migrate(false)).contains("does not fit its record");
   }
 
+  @Test
+  void soIsCodeWhosePatternItDoesNotMatch() {
+    peekAtGoodLots("[[GOOD, POOR|POOR, GOOD]]", "POOR");
+
+    assertThat(versions.migrate(true)).contains("does not match the new code's pattern");
+  }
+
+  @Test
+  void anAbsenceThatTheNewPatternMightNotSeeNeedsRepeats() {
+    peekAtGoodLots("POOR, GOOD[[|, BEST]]", "POOR");
+
+    assertThat(versions.migrate(false)).contains("might have seen a tuple");
+    assertThat(versions.migrate(true)).isEmpty();
+  }
+
+  @Test
+  void aTupleThatBothPatternsMatchIsKept() {
+    peekAtGoodLots("POOR, GOOD[[|, BEST]]", "GOOD");
+
+    assertThat(versions.migrate(false)).isEmpty();
+    assertThat(versions.finish()).contains("GOOD");
+  }
+
+  private void peekAtGoodLots(String grades, String stored) {
+    versions.members = "enum Grade { %s } record Lot(Grade grade) {}".formatted(grades);
+    versions.put("lots", "{'grade': '%s'}".formatted(stored));
+    start(
+        """
+        var lots = Channels.named("lots", Lot.class).at("");
+        return hold(flow, "" + flow.peek(lots.where(Lot::grade, Is.atLeast(Grade.GOOD))));
+        """);
+  }
+
   private void start(String body) {
     versions.put("a", "{'text': 'old'}");
     versions.start(body);

@@ -56,15 +56,20 @@ public final class PassedOver {
         return true;
       }
     }
+    return !picksMatch(finding, wants, fit);
+  }
+
+  /** Whether the committed tuples that the finding has picked match these wants. */
+  public static boolean picksMatch(Finding finding, List<Want> wants, Fit fit) {
     for (var pick : finding.getPicksList()) {
       int index = pick.getWant();
       if (index < wants.size()
           && wants.get(index).shared()
           && !matcherOf(index, wants.get(index), fit).test(pick.getTuple())) {
-        return true;
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   /** Whether a tuple that the old record's filter refused matches now. */

@@ -133,17 +133,6 @@ final class AskedQuestions {
     }
   }
 
-  /**
-   * A migration that allows repeats also allows the replies to count after its cut of the journal.
-   */
-  void waiveTheCut(MigrationVerdict.Builder verdict) {
-    if (migration.getAllowRepeats()) {
-      var waiver = execution.interpreter().conversation().seal().keyOfAWaiver();
-      verdict.addMemosBuilder().setKind(Intent.Kind.MEMO).setCall(waiver);
-      verdict.addFactsBuilder().setCall(waiver).setKind(Intent.Kind.MEMO).setWaived(true);
-    }
-  }
-
   /** Of the new program, once it has run as far as it can. */
   Optional<String> problem() {
     var leftOut = leftOut();

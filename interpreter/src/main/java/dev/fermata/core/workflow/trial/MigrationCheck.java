@@ -22,8 +22,10 @@ import dev.fermata.core.workflow.BusinessKeys;
 import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.core.workflow.Descriptions;
 import dev.fermata.core.workflow.Execution;
+import dev.fermata.core.workflow.FieldsAtRisk;
 import dev.fermata.core.workflow.Ledger;
 import dev.fermata.core.workflow.Pause;
+import dev.fermata.core.workflow.PeekPremises;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.core.workflow.Reply;
 import dev.fermata.core.workflow.Stop;
@@ -51,8 +53,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The rule: all that the workflow has been given must be what the new program could have been
  * given, and all that it has sent must be what the new program sends. A journal's digests cover
  * only part of that. For the rest, the old program is replayed too, and the two are compared: see
- * {@link Premises}, {@link AnswerTerms}, {@link UnreadAnswers}, {@link AskedQuestions} and {@link
- * BusinessKeys}. What the old program cannot tell is never taken to be the same.
+ * {@link Premises}, {@link PeekPremises}, {@link AnswerTerms}, {@link SlowReplies}, {@link
+ * UnreadAnswers}, {@link AskedQuestions} and {@link BusinessKeys}. What the old program cannot tell
+ * is never taken to be the same.
  *
  * <p>The new program must replay the whole journal, and must not fail straight after it. It must
  * also make the deeds and timers that the old one makes, and ask the same terms for open calls. A
@@ -64,7 +67,8 @@ import org.jspecify.annotations.Nullable;
  * rewind could end in a conflict. So there it may claim no more than the old program does.
  *
  * <p>Nor may it have <em>troubles</em> that the old program has not, since they can end the
- * workflow later: a failed branch that is not joined yet, or a wait for a deed that was given up.
+ * workflow later: a failed branch that is not joined yet, a wait for a deed that was given up, or
+ * {@link FieldsAtRisk}.
  */
 public final class MigrationCheck {
   /** The trouble of an old program that cannot run on. */
@@ -113,8 +117,13 @@ public final class MigrationCheck {
     var premises = new Premises(execution, MigrationBaseline.getDefaultInstance());
     var terms = new AnswerTerms(program, execution, question);
     var asked = new AskedQuestions(execution, question);
-    var pause = replay(execution, List.of(premises::note, terms::note, asked::note));
-    execution.journal().beforeEach(asked::note);
+    var peeks = new PeekPremises(execution, question);
+    var slow = new SlowReplies(execution, question);
+    var pause =
+        replay(
+            execution,
+            List.of(premises::note, terms::note, peeks::note),
+            List.of(asked::note, slow::note));
     premises.addTo(baseline);
     baseline.setReplayed(!execution.isReplaying()).addAllClaims(execution.claims());
     // A runaway cannot be run beyond its last event, so it may make any call there.
@@ -126,6 +135,9 @@ public final class MigrationCheck {
     execution.branches().awaitedCalls().forEach(call -> baseline.addTerms(CallTerms.of(call)));
     terms.addTo(baseline);
     asked.addTo(baseline);
+    peeks.addTo(baseline);
+    slow.addTo(baseline);
+    new FieldsAtRisk(execution).addTo(baseline);
     businessKeys.addTo(baseline, program, execution.notes());
     execution.interpreter().patches().addTo(baseline);
     return baseline
@@ -142,10 +154,20 @@ public final class MigrationCheck {
     return execution;
   }
 
-  private Pause replay(Execution execution, List<BiConsumer<Branch, Event>> observers) {
+  /**
+   * @param alsoBeyond the observers that go on to see the events after the journal's end
+   */
+  private Pause replay(
+      Execution execution,
+      List<BiConsumer<Branch, Event>> observers,
+      List<BiConsumer<Branch, Event>> alsoBeyond) {
     var journal = execution.journal();
-    journal.beforeEach((branch, event) -> observers.forEach(it -> it.accept(branch, event)));
-    return execution.run(question.getWallMillis(), () -> journal.expected() == null);
+    BiConsumer<Branch, Event> lasting =
+        (branch, event) -> alsoBeyond.forEach(it -> it.accept(branch, event));
+    journal.beforeEach(observers.stream().reduce(lasting, BiConsumer::andThen));
+    var pause = execution.run(question.getWallMillis(), () -> journal.expected() == null);
+    journal.beforeEach(lasting);
+    return pause;
   }
 
   /**
@@ -169,8 +191,11 @@ public final class MigrationCheck {
     var verdict = MigrationVerdict.newBuilder().setUntil(history.getUntil());
     var messages = messagesOf(history);
     verdict.setMessages(messages.size());
-    for (var message : question.getAllowRepeats() ? List.<Answer>of() : messages) {
+    for (var message : messages) {
       var envelope = message.getEnvelope();
+      if (question.getAllowRepeats() && !program.mailboxes().has(envelope.getMailbox())) {
+        continue; // Nothing can receive it.
+      }
       var problem = program.mailboxes().problemWith(envelope.getMailbox(), message.getBody());
       if (problem.isPresent()) {
         return differs(
@@ -185,8 +210,13 @@ public final class MigrationCheck {
     var premises = new Premises(execution, question.getBaseline());
     var terms = new AnswerTerms(program, execution, question);
     var asked = new AskedQuestions(execution, question);
-    var pause = replay(execution, List.of(premises::note, terms::note, asked::note));
-    execution.journal().beforeEach(asked::note);
+    var peeks = new PeekPremises(execution, question);
+    var slow = new SlowReplies(execution, question);
+    var pause =
+        replay(
+            execution,
+            List.of(premises::note, terms::note, peeks::note),
+            List.of(asked::note, slow::note));
     var newClaim = firstNewClaim(execution);
     var progress = execution.drain();
     progress.getIntentsList().stream()
@@ -262,7 +292,8 @@ public final class MigrationCheck {
       return differs(
           "The new code is in a conflict. " + conflict + " Allow repeats to waive that.");
     }
-    var misfit = terms.problem();
+    var misfit =
+        terms.problem().or(peeks::problem).or(() -> new FieldsAtRisk(execution).problem(question));
     if (misfit.isPresent()) {
       return differs(misfit.get());
     }
@@ -273,6 +304,7 @@ public final class MigrationCheck {
               .problemWith(baseline.getUnreadAnswersList())
               .or(() -> problemWithMatches(execution, premises, newClaim))
               .or(asked::problem)
+              .or(slow::problem)
               .or(() -> businessKeys.problemWith(program, execution.notes()))
               .or(() -> problemWithTerms(withNewTerms));
       if (objection.isPresent()) {
@@ -301,7 +333,6 @@ public final class MigrationCheck {
     verdict.addAllDeclared(unread.declaredFor(question.getFacts().getCallsList()));
     if (premises.firstInDoubt() < history.getUntil()
         && !(hasToldOfSnapshot(premises) && premises.readsSnapshotAlike())) {
-      asked.waiveTheCut(verdict);
       return verdict.setUntil(premises.firstInDoubt()).clearCheckpoint().build();
     }
     boolean waits = pause instanceof Pause.Waiting(var blockedOn) && blockedOn.isEmpty();

@@ -29,7 +29,8 @@ import java.util.Map;
  * snapshot, so that is in doubt.
  *
  * <p>So is a finding that says too little for another record: a count, which names no tuples, and a
- * match that a new constructor may decide otherwise. The code of its records is among its premises.
+ * match that a new constructor may decide otherwise. The code of its records is among its premises,
+ * so it stands if those are the same.
  *
  * <p>Premises that the old program cannot tell count as other ones.
  */
@@ -73,9 +74,10 @@ final class Premises {
     hashes.add(hashOf(match, finding) + (saysTooLittle ? hashOfRecords(match) : 0));
     boolean isKnown = index < old.getPremisesCount();
     boolean changed = isKnown && old.getPremises(index) != hashes.getLast();
-    if (saysTooLittle || ((changed || !isKnown) && isUnclaimedAbsence(match, finding))) {
+    // A read-only workflow takes a new snapshot if it may, since the old one may be long gone.
+    if ((saysTooLittle && finding.hasSnapshot())
+        || ((changed || !isKnown) && (saysTooLittle || isUnclaimedAbsence(match, finding)))) {
       hasUnknownPremises |= !isKnown;
-      // A read-only workflow takes a new snapshot, since the old one may be long gone.
       firstInDoubt = Math.min(firstInDoubt, Math.min(firstSnapshot, event));
     }
     if (changed && firstInDoubt <= event && firstChanged == NEVER) {
