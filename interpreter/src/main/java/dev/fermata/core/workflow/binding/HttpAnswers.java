@@ -140,8 +140,9 @@ public final class HttpAnswers {
   /** An enum, a UUID or a time is a string in JSON, and may come as text without its quotes. */
   private static boolean isBareString(ByteString body, JsonType type) {
     var text = body.toStringUtf8().strip();
-    return HttpShape.present(type) instanceof Scalar scalar
-        && scalar.kind == Scalar.Kind.STRING
+    var present = HttpShape.present(type);
+    return (present instanceof JsonType.EnumOf
+            || (present instanceof Scalar scalar && scalar.kind == Scalar.Kind.STRING))
         && !text.isEmpty()
         && !text.equals("null")
         && text.indexOf('"') < 0;
