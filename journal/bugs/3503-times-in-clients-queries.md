@@ -7,7 +7,7 @@
 **Cause.** A client names no types, so times are compared as texts in one spelling. Only times with an offset and a year of four digits got that spelling. A date was a mere prefix of its midnight, and an equality compared the text as it was written.
 
 **Fix.** `Times.sortable` spells every date and time by its instant, for values and bounds alike, and both the range and the index use it. Midnight is spelled as its date. Years with a sign go under days that do not exist, before 0000 and after 9999.
-`ClientQueries.comparingTimes` turns an equality with a time into the range of that one instant, for reads, transactions and triggers. That is the same condition by which workflows compare times, so 3235b326 understands it.
+`ClientQueries.comparingTimes` gives an equality with a time the outline of the type that it is written as, for reads, transactions and triggers. That is the same condition by which workflows compare times, so 3235b326 understands it.
 
 **The roll.** Stored indexes hold the old bytes, old commands must keep their results, and a merge needs one order on all shards. So the new order has a number of its own, `UNTYPED_IN_UTC`, and is sent only once format 12 is on.
 A read that is open at that moment ends in the old order, which its cursor's checksum reveals. The first read in the new order rebuilds the old index in its place.
@@ -21,9 +21,12 @@ A read that is open at that moment ends in the old order, which its cursor's che
 
 **A wrong guess.** Lists by a label seemed to need no switch, since their places are kept only in memory. But the node that merges computes the places again, so it could have sent an old shard the same cursor for ever. `Browse.in_utc` now says which order all use.
 
+**Another wrong guess (4227).** An equality with a time was first turned into the range of that one instant, which finds every spelling. A tester then showed that a transaction with 1,000 such matches stalled its shard for 4 s, and that one with 2,000 aborted as too costly.
+Equalities are found by hash, while each range is tested against each changed tuple. So it is an equality again, and finds fewer spellings. `ComparisonCostTest` has that transaction.
+
 **Tests.** `OrderedReadsTest` compares orders and ranges with `Instant`'s own order, over random spellings and years, and goes through the switch with an open read and an old index. `ReadFirstTest` has the label, and `OrderedReadsIT` the transaction.
 The earlier test had a list of values in their order, with no two that were equal, and no year with a sign.
 
-**Cost.** A `match` on a time is a range, so it does not narrow an index that is sorted by another field, and counts towards a transaction's limit on comparisons.
+**Cost.** A field that is matched by a time gets an index of its own, beside one that compares its text.
 
-**What is left.** A time inside an object or a list that is matched as a whole is still compared as text. A list by a label that is being paged at the switch may skip or repeat workflows whose label is a time that changes its place.
+**What is left.** A `match` on an instant misses a stored time that lacks its seconds or names a zone, which `between` finds. A time inside an object or a list that is matched as a whole is still compared as text. A list by a label that is being paged at the switch may skip or repeat workflows whose label is a time that changes its place.

@@ -79,6 +79,7 @@ record TupleSource(@Nullable Namespace owner, Pattern pattern, boolean everyKey)
 
   private boolean contradicts(Condition other) {
     return pattern.getConditionsList().stream()
+        .filter(it -> it.getOutline().equals(other.getOutline()))
         .anyMatch(it -> it.getPathList().equals(other.getPathList()) && !it.equals(other));
   }
 

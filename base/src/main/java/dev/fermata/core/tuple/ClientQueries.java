@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
+import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Pattern;
-import dev.fermata.core.schema.PatternOrBuilder;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Sort;
@@ -13,7 +13,6 @@ import dev.fermata.core.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,7 @@ public final class ClientQueries {
 
   private ClientQueries() {}
 
-  /**
-   * A query with a range and no order gets that of the range's field, which an index can serve. So
-   * does one that matches nothing but times.
-   */
+  /** A query with a range and no order gets that of the range's field, which an index can serve. */
   public static Pattern pattern(
       ChannelId channel, @Nullable Json match, @Nullable Json where, @Nullable String order) {
     var pattern = (match == null ? Patterns.any(channel) : matching(channel, match)).toBuilder();
@@ -55,26 +51,28 @@ public final class ClientQueries {
       boolean descends = order.startsWith("-");
       timed.addConditions(sort(path(order.substring(descends ? 1 : 0)), descends));
     } else {
-      firstRangeOf(pattern)
-          .or(() -> firstRangeOf(timed).filter(_ -> !hasEquality(timed)))
-          .map(it -> sort(it.getPathList(), it.getRange().getOrder(), false))
-          .ifPresent(timed::addConditions);
+      var range = pattern.getConditionsList().stream().filter(Condition::hasRange).findFirst();
+      range.ifPresent(it -> timed.addConditions(sort(it.getPathList(), false)));
     }
     return timed.build();
   }
 
-  /** Lets each equality with a time match that time in any spelling, as a range does. */
+  /**
+   * Lets each equality with a time compare as a workflow's does for the type that it is written as.
+   * It stays an equality, so that indexes and claims find it by its value.
+   */
   public static Pattern comparingTimes(Pattern written) {
     Pattern.Builder timed = null;
     for (int i = 0; i < written.getConditionsCount(); i++) {
       var condition = written.getConditions(i);
-      var range =
-          condition.getEqual().startsWith(QUOTE) && !condition.hasOutline()
-              ? Times.spellingsOf(Json.parse(condition.getEqual()))
-              : null;
-      if (range != null) {
+      if (condition.getEqual().startsWith(QUOTE)
+          && !condition.hasOutline()
+          && Json.parse(condition.getEqual()) instanceof Json.Text(var text)
+          && Times.kindOf(text) instanceof Outline.Kind kind) {
         timed = timed == null ? written.toBuilder() : timed;
-        timed.getConditionsBuilder(i).setRange(range);
+        var equality = timed.getConditionsBuilder(i);
+        equality.setEqual(new Json.Text(Times.normal(text, kind)).canonical());
+        equality.getOutlineBuilder().addTypesBuilder().setKind(kind);
       }
     }
     return timed == null ? written : timed.build();
@@ -114,21 +112,9 @@ public final class ClientQueries {
     return earlier.build();
   }
 
-  private static Optional<Condition> firstRangeOf(PatternOrBuilder pattern) {
-    return pattern.getConditionsList().stream().filter(Condition::hasRange).findFirst();
-  }
-
-  private static boolean hasEquality(PatternOrBuilder pattern) {
-    return pattern.getConditionsList().stream().anyMatch(Condition::hasEqual);
-  }
-
   /** The order of a field whose type is not known. */
   public static Condition sort(List<String> path, boolean descends) {
-    return sort(path, ORDER, descends);
-  }
-
-  private static Condition sort(List<String> path, Range.Order order, boolean descends) {
-    var sort = Sort.newBuilder().setOrder(order).setDescending(descends);
+    var sort = Sort.newBuilder().setOrder(ORDER).setDescending(descends);
     return Condition.newBuilder().addAllPath(path).setSort(sort).build();
   }
 

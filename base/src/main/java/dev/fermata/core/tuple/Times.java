@@ -3,7 +3,6 @@ package dev.fermata.core.tuple;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.fermata.core.schema.Outline;
-import dev.fermata.core.schema.Range;
 import dev.fermata.core.schema.Range.Order;
 import dev.fermata.values.ScalarTypes;
 import java.math.BigDecimal;
@@ -95,24 +94,16 @@ public final class Times {
     }
   }
 
-  /**
-   * The range of all spellings of this value, or null unless it is a date with a time of day. Equal
-   * times give equal ranges.
-   */
-  static @Nullable Range spellingsOf(Json value) {
-    var parts = value instanceof Json.Text(var text) ? DATE_OR_TIME.matcher(text) : null;
-    var time = parts != null && parts.matches() ? instantOf(parts) : null;
-    if (parts == null || time == null || parts.group("rest") == null) {
+  /** The kind of time that a text is written as, or null unless it is a date with a time of day. */
+  static Outline.@Nullable Kind kindOf(String text) {
+    var parts = DATE_OR_TIME.matcher(text);
+    if (!parts.matches() || parts.group("rest") == null || instantOf(parts) == null) {
       return null;
+    } else if (parts.group("offset") == null) {
+      return Outline.Kind.DATE_TIME;
     }
-    boolean isLocal = parts.group("offset") == null;
-    var order = isLocal ? Order.DATE_TIME : Order.INSTANT;
-    if (sortKey(value, order) == null) {
-      return null;
-    }
-    var spelling = isLocal ? time.atOffset(ZoneOffset.UTC).toLocalDateTime() : time;
-    var bound = new Json.Text(spelling.toString()).canonical();
-    return Range.newBuilder().setLow(bound).setHigh(bound).setOrder(order).build();
+    boolean hasSeconds = parts.group("rest").lastIndexOf(':') > 0;
+    return hasSeconds && !text.endsWith("]") ? Outline.Kind.INSTANT : Outline.Kind.ZONED_DATE_TIME;
   }
 
   /**

@@ -163,13 +163,15 @@ class OrderedReadsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "2027-01-05T10:00:00.000Z, 4",
-    "2027-01-05T12:00+02:00, 4",
+    "2027-01-05T10:00:00.000Z, 2",
+    "2027-01-05T12:00:00+02:00, 2",
+    "2027-01-05T10:00+00:00, 3",
+    "2027-01-05T11:00+01:00[Europe/Paris], 1",
     "2027-01-05T10:00:00.000, 2",
     "2027-01-05T10:00:00.001Z, 0",
     "2027-01-05T25:00:00Z, 1"
   })
-  void aMatchOnATimeFindsAllItsSpellings(String time, int rows) {
+  void aMatchOnATimeComparesAsItsJavaTypeDoes(String time, int rows) {
     var rig = filled(n -> "k" + n % 3);
     rig.commitNow(
         Stream.of(

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.core.schema.Claim;
 import dev.fermata.core.schema.Condition;
 import dev.fermata.core.schema.Delta;
+import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Range;
 import dev.fermata.core.space.leader.Messages;
+import dev.fermata.core.tuple.ClientQueries;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -22,6 +25,17 @@ class ComparisonCostTest {
         many(5_000, n -> Messages.atLeast(0, Messages.pattern("jobs", "~{'n':" + n + "}")));
 
     assertThat(ComparisonCost.of(absent, jobs)).isLessThan(MAX_COMPARISONS / 10);
+  }
+
+  @Test
+  void soIsOneThatLooksForEachOfItsTimes() {
+    IntFunction<String> reading = n -> "{'at':'" + Instant.ofEpochSecond(n) + "'}";
+    IntFunction<Pattern> match = n -> Messages.pattern("readings", "~" + reading.apply(n));
+    var absent =
+        many(5_000, n -> Messages.atLeast(0, ClientQueries.comparingTimes(match.apply(n))));
+    var puts = many(5_000, n -> Messages.delta("readings", reading.apply(n), 1));
+
+    assertThat(ComparisonCost.of(absent, puts)).isLessThan(MAX_COMPARISONS / 10);
   }
 
   @Test

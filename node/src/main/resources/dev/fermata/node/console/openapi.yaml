@@ -1524,7 +1524,7 @@ components:
         lastError: { type: [string, 'null'] }
     Texts: { type: array, items: { type: string } }
     State: { type: string, enum: [running, committed, aborted] }
-    Match: { type: [object, 'null'], additionalProperties: true, description: The fields that must be equal. A time matches any spelling of its instant. }
+    Match: { type: [object, 'null'], additionalProperties: true, description: The fields that must be equal. A time is compared as a time. }
     Is:
       type: object
       description: One or more tests of a field. The bounds are all numbers or all strings. Dates and times compare as instants, in UTC if they have no offset.
