@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.schema.ChannelId;
 import dev.fermata.core.schema.Condition;
-import dev.fermata.core.schema.Outline;
 import dev.fermata.core.schema.Pattern;
 import dev.fermata.core.schema.Query;
 import dev.fermata.core.schema.Range;
@@ -65,10 +64,9 @@ public final class ClientQueries {
     Pattern.Builder timed = null;
     for (int i = 0; i < written.getConditionsCount(); i++) {
       var condition = written.getConditions(i);
-      if (condition.getEqual().startsWith(QUOTE)
-          && !condition.hasOutline()
-          && Json.parse(condition.getEqual()) instanceof Json.Text(var text)
-          && Times.kindOf(text) instanceof Outline.Kind kind) {
+      var text = textComparedBy(condition);
+      var kind = text == null ? null : Times.kindOf(text);
+      if (text != null && kind != null) {
         timed = timed == null ? written.toBuilder() : timed;
         var equality = timed.getConditionsBuilder(i);
         equality.setEqual(new Json.Text(Times.normal(text, kind)).canonical());
@@ -76,6 +74,14 @@ public final class ClientQueries {
       }
     }
     return timed == null ? written : timed.build();
+  }
+
+  private static @Nullable String textComparedBy(Condition condition) {
+    return condition.getEqual().startsWith(QUOTE)
+            && !condition.hasOutline()
+            && Json.parse(condition.getEqual()) instanceof Json.Text(var text)
+        ? text
+        : null;
   }
 
   /** Whether all nodes know the order of clients' queries. Until then they get the earlier one. */
