@@ -23,20 +23,19 @@ It counted ten ways past the guard. Peeks extended no span, reservations and GET
 A cut of the journal that removes an output **seals** the workflow, at the position before that output. A sealed workflow is paused before it gets a message, a posted answer to an earlier run's call, or anything of the space that is not stock and may be newer than the seal.
 An unknown date counts as newer. The one exception is the match for whose change it was cut. Only a waiver lifts the seal, and its position only moves back.
 
-The argument is one sentence: a wrong commit needs new data and a reply, and a sealed run gets only one new thing besides stock.
+A run whose exception has found something new must find all else as the earlier runs did before their outputs. So it has either other data or a reply, and a wrong commit needs both.
 
 Every event passes `Conversation.pass` from `JournalTail.record`. That is a switch over the event's verb with no default, so a new kind of input does not compile until somebody has decided about it.
 A match or a peek that has not told the gate what it found fails, and one that has no date for its tuples pauses.
 
 ## Where the spike had to change
 
-The spike had run 16 classes of tests. We ran 118, and the simulation. Our first version failed 81 distinct cases, none of them by a wrong commit. Four changes to the rule came from those and from the seeds.
+The spike had run 16 classes of tests. We ran 118, and the simulation. Our first version failed 81 distinct cases, none of them by a wrong commit. Three changes to the rule came from those and from the seeds.
 
-| What failed | The change | Why it is still one new thing |
+| What failed | The change | Why it is safe |
 | --- | --- | --- |
 | Two guests book one slot: each counts the bookings, asks a question and puts its own. The loser's count had found nothing, so it was paused. | A match that had found nothing is the exception too, if it precedes all of the workflow's outputs. | It is the same single match. After an output, what comes in place of nothing is the very shape of a reply, so that stays paused. |
 | The example `Survey` reads one gauge after each of its reports. | The exception may repeat its read, as long as it finds the same. | The run has that tuple already. |
-| Seeds 500000000009, 16, 23 and 27, among others: a party lost a seat, which is stock, and then its counter changed. | A cut at stock does not use up the exception. A later cut gets it if its match precedes all removed outputs. | The other order of those two changes was allowed anyway. |
 | Three dialogues that follow the habits: a late message lay in one mailbox, a pin failed, and the next confirmation in another mailbox paused them. | A cut that removes no output seals only the mailboxes in which a message has come. | Nothing was shown, so a later message cannot be for anything else. |
 
 We did not add the exception that would have spared the most tests: all that a rerun reads before it speaks. That was the old guard's rule, and a loop that looks before it asks walks through it.
@@ -54,6 +53,8 @@ Nothing dates the removal of a tuple, so an approver who takes away a "pending" 
 
 ## Wrong guesses
 
+- **A sealed run gets only one new thing, so it is safe.** That was the spike's whole argument, and a tester broke it within ten minutes of our landing it ([bug 4240](bugs/4240-yes-is-the-exception.md)). Other data need not be new: it can be an older lot, or stock.
+- **A cut at stock need not use up the exception.** We added that for seeds 500000000009, 16, 23 and 27, in which a party lost a seat and then its counter changed. That is the very shape of the bug above, so it went again, and the party's counter is now stock.
 - **A cut removes an output if the hash of outputs differs from the stored one.** It also differs if the run had said something *before* the cut that had not left yet, such as a label of its last step. That sealed programs which follow the habits.
   The replay now notes whether it has passed through the stored hash.
 - **A loaded run has shown all that it has said.** Not the labels of its last step, which travel with the commit. `changingEachMatch` found that at once.
@@ -67,13 +68,13 @@ These went on by themselves on 0.6, and now need a waiver:
 
 - A reply after a rerun that has repeated the same outputs, as when a changed policy has restarted a timeout.
 - A message that came too late for its wait, if that wait runs again.
-- A second changed tuple, a count or a look in vain, in a rerun past an output. `asStock()` is the cure.
+- A second changed tuple, a count or a look in vain, in a rerun past an output. Declaring them all with `asStock()` is the cure.
 - A retry by hand or a migration that rolls back an output, even if nothing has changed.
 
 So the manual has a third habit: no output after the match that binds. `changingEachMatch` shows a breach. It now also changes each match in the middle of a run, and rewrites the other tuples at the same time.
 The examples pass it, but for the doctors' roster, which now declares its channel as stock.
 
-The guard and its helpers had 1,241 lines in 0.6. `Seal` and what took the place of `Conversation` have about 820. Of the 22 fields of `Doubt`, one is still read, and a seal has seven.
+The guard and its helpers had 1,241 lines in 0.6. `Seal` and `Conversation` now have about 870. Of the fields of `Doubt`, one is still read, and a seal has eight.
 A workflow that is never cut pays for two more numbers in each append, and saves two hashes and a list of replies.
 
 ## What no rule can tell

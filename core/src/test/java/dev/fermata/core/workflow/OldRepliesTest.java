@@ -2,6 +2,8 @@ package dev.fermata.core.workflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MigrationQuestion;
 import dev.fermata.core.workflow.SharedTypes.Item;
 import dev.fermata.core.workflow.trial.ConversionCheck;
@@ -69,6 +71,22 @@ class OldRepliesTest {
     var converted = run.history().getConversation();
     assertThat(converted.hasDoubt()).isFalse();
     assertThat(converted.getSeal().getHasOldReply()).isEqualTo(hasOldReply);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesARewindThatMayHaveCutAnOutputWhichThatFormatDidNotCount(boolean wasRewound) {
+    startAndAsk("looksForAYes", 0);
+    var history = run.history().toBuilder().setHasRewinds(wasRewound);
+    history.getConversationBuilder().clearLastRenewal();
+    var get = history.addFactsBuilder().setCall(ByteString.copyFromUtf8("sixteen bytes..."));
+    get.setKind(Intent.Kind.KEYED).setQuestion(true);
+    history.addAnswersBuilder().setCall(get.getCall());
+
+    run = new ExecutionHarness(PROGRAM, history.build(), space);
+    run.settle();
+
+    assertThat(run.execution.isSealed()).isEqualTo(wasRewound);
   }
 
   @Test

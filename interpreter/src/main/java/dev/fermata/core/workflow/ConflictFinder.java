@@ -36,14 +36,14 @@ record ConflictFinder(Interpreter interpreter, KnownCalls calls) {
       return new Found(Conflicts.of(ledger, calls, sender), deeds);
     }
     var seal = interpreter.conversation().seal();
-    return seal.hasAnOldReply()
-        ? new Found(Conflicts.overAnOldReply(sender), List.of(seal.askForWaiver()))
+    return seal.forbidsActing()
+        ? new Found(seal.pauseBefore(sender), List.of(seal.askForWaiver()))
         : null;
   }
 
   @Nullable Found beforeAsking() {
     var ledger = interpreter.ledger();
-    if (interpreter.conversation().seal().hasAnOldReply() && !ledger.isInDebt()) {
+    if (interpreter.conversation().seal().forbidsActing() && !ledger.isInDebt()) {
       var sender = calls.firstSender(ledger::isNewDeed);
       if (sender != null) {
         return beforeActing(sender);

@@ -52,8 +52,7 @@ final class OldCalls {
     calls.clear();
     deeds.clear();
     for (var call : toCome) {
-      var answer = known.answerTo(call.getCall());
-      if (Ledger.isDeed(call) && (answer == null || KnownCalls.isResponse(answer))) {
+      if (Ledger.isDeed(call)) {
         deeds.add(Keys.number(call.getCall()));
       }
       boolean isCutOffFiring =
@@ -65,7 +64,10 @@ final class OldCalls {
     hasChanged = true;
   }
 
-  /** Whether an earlier run had sent this deed, and had not given it up. */
+  /**
+   * Whether an earlier run had sent this deed. One that it had given up may be sent again under its
+   * key.
+   */
   boolean wasOut(ByteString deed) {
     return deeds.contains(Keys.number(deed));
   }

@@ -19,7 +19,11 @@ record OldRewinds(Interpreter interpreter, JournalTail journal) {
     if (state.hasDoubt()) {
       conversation.seal().setAtTheStart(state.getDoubt().getHasOldReply());
       state.clearDoubt();
-    } else if (inherited.state() == null) {
+    } else if (inherited.state() != null) {
+      if (inherited.hasRewinds() && !inherited.state().hasLastRenewal() && mayHaveCutAGet(state)) {
+        conversation.seal().setAtTheStart(false);
+      }
+    } else {
       var head = transcript();
       state.setReplyWaivers(head.getWaivers());
       // A checkpoint hides the replies before it.
@@ -33,6 +37,14 @@ record OldRewinds(Interpreter interpreter, JournalTail journal) {
         conversation.oldCalls.note(false);
       }
     }
+  }
+
+  /** Format 11 took a GET for no output. So it left those out of its hash, and cut them freely. */
+  private boolean mayHaveCutAGet(ConversationState.Builder state) {
+    var calls = interpreter.calls();
+    boolean saysMore = interpreter.outputs().hash() != state.getSaid();
+    return calls.facts().stream()
+        .anyMatch(it -> it.getQuestion() && (saysMore || !calls.isUsed(it.getCall())));
   }
 
   private TranscriptHead transcript() {

@@ -8,6 +8,7 @@ import dev.fermata.core.schema.ConversationStateOrBuilder;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.MessageRange;
 import dev.fermata.core.schema.Position;
+import dev.fermata.core.schema.RetryTerms;
 import dev.fermata.core.schema.SealState;
 import dev.fermata.core.schema.Start;
 import dev.fermata.core.schema.journal.Finding;
@@ -24,11 +25,18 @@ import org.jspecify.annotations.Nullable;
  * whose change it was cut. A cut that removes no output seals only the mailboxes in which a message
  * has come since its match.
  *
- * <p>A wrong commit needs both new data and a reply, and a sealed run gets only one new thing.
+ * <p>A wrong commit needs both other data and a reply. What the exception finds may be either, so a
+ * run that has used it must find all else as the earlier runs did before their outputs.
  *
  * <p>Invariant: only a waiver lifts a seal, and the position of a seal only moves back.
  */
 public final class Seal {
+  /** With more, a run that has used the exception is paused. */
+  static final int MAX_PREMISES = 64;
+
+  /** No run repeats this one, so it stands for those that are not known. */
+  static final SealState.Premise UNKNOWN_PREMISES = SealState.Premise.getDefaultInstance();
+
   private final Interpreter interpreter;
   private final ConversationState.Builder state;
 
@@ -46,6 +54,12 @@ public final class Seal {
     match.wants().forEach(it -> cause.addChannels(it.channel().getName()));
     cause.setFoundNothing(finding.getPicksCount() == 0 && finding.getCount() == 0);
     return cause.setMatch(identityOf(match.digest(), finding.getAlternative())).build();
+  }
+
+  static SealState.Premise premiseOf(Wait.Matching match, Finding finding) {
+    var premise = SealState.Premise.newBuilder();
+    premise.setMatch(identityOf(match.digest(), finding.getAlternative()));
+    return premise.setResult(Inputs.hashOf(match.digest(), finding)).build();
   }
 
   /**
@@ -86,19 +100,48 @@ public final class Seal {
   }
 
   /**
-   * Seals the workflow.
+   * Seals the workflow. If it was not, the false match becomes the exception. One that had looked
+   * in vain must precede all outputs, since what has come in place of nothing may be a reply to
+   * any.
    *
    * @param since a position before every output that the cut removes
-   * @param length that of the journal after the cut
+   * @param terms null unless a false match has caused the cut
    */
-  void set(Position since, long length) {
-    long until = Math.min(length + 1, isWhole() ? state.getSeal().getUnspokenUntil() : length + 1);
-    state.getSealBuilder().clearOnlyMailboxes().setUnspokenUntil(until);
+  void set(Position since, @Nullable RetryTerms terms) {
+    long said = interpreter.outputs().hash();
+    if (!isWhole()
+        && terms != null
+        && terms.hasCause()
+        && (!terms.getCause().getFoundNothing() || said == 0)) {
+      state.getSealBuilder().setCause(terms.getCause()).setSaid(said);
+    }
+    state.getSealBuilder().clearOnlyMailboxes();
     interpreter.conversation().unsay(since);
     invariant(
         !SerialOrder.isBefore(since, state.getUnsaidSince()),
         "the seal of %s lies after an output that is removed",
         interpreter);
+    addPremises(terms == null ? List.of(UNKNOWN_PREMISES) : terms.getPremisesList());
+  }
+
+  /** The next run must repeat what this cut has removed. */
+  void noteCut(long length) {
+    if (state.hasSeal()) {
+      state.getSealBuilder().getPremisesBuilderList().stream()
+          .filter(it -> it.getRepeatedUntil() > length)
+          .forEach(SealState.Premise.Builder::clearRepeatedUntil);
+    }
+  }
+
+  private void addPremises(List<SealState.Premise> premises) {
+    var seal = state.getSealBuilder();
+    for (var premise : seal.hasCause() ? premises : List.<SealState.Premise>of()) {
+      var kept = seal.getPremisesCount() < MAX_PREMISES ? premise : UNKNOWN_PREMISES;
+      if (premise.getMatch() != seal.getCause().getMatch()
+          && seal.getPremisesList().stream().noneMatch(it -> it.getResult() == kept.getResult())) {
+        seal.addPremises(kept);
+      }
+    }
   }
 
   /** Seals the mailboxes of these messages, which have come since a false match. */
@@ -110,24 +153,9 @@ public final class Seal {
     }
   }
 
-  /**
-   * Makes the false match of this event the exception, if there is none yet. It must precede all
-   * removed outputs. One that had looked in vain must precede all outputs, since what has come in
-   * place of nothing may be the reply to any.
-   */
-  void except(SealState.Cause cause, long event) {
-    var seal = state.getSeal();
-    long said = interpreter.outputs().hash();
-    if (!seal.hasCause()
-        && event < seal.getUnspokenUntil()
-        && (!cause.getFoundNothing() || said == 0)) {
-      state.getSealBuilder().setCause(cause).setSaid(said);
-    }
-  }
-
   /** Seals the workflow where nothing is known of the cuts before. There is then no exception. */
   void setAtTheStart(boolean hasOldReply) {
-    set(Position.getDefaultInstance(), -1);
+    set(Position.getDefaultInstance(), null);
     var seal = state.getSealBuilder().clearCause().clearRead();
     seal.setHasOldReply(seal.getHasOldReply() || hasOldReply);
   }
@@ -138,8 +166,25 @@ public final class Seal {
   }
 
   /** Whether the run may neither send a new deed nor commit without a waiver. */
-  boolean hasAnOldReply() {
-    return applies() && state.getSeal().getHasOldReply();
+  boolean forbidsActing() {
+    if (!applies()) {
+      return false;
+    }
+    var seal = state.getSeal();
+    return seal.getHasOldReply()
+        || (seal.getHasFoundNew()
+            && seal.getPremisesList().stream().anyMatch(it -> it.getRepeatedUntil() == 0));
+  }
+
+  /**
+   * Says why it {@link #forbidsActing}.
+   *
+   * @param sender the branch that waits for a new deed, or null if the run has returned
+   */
+  Stop pauseBefore(@Nullable Branch sender) {
+    return state.getSeal().getHasOldReply()
+        ? Conflicts.overAnOldReply(sender)
+        : Conflicts.overTwoChanges(sender);
   }
 
   /** Whether it judges what this match finds. */
@@ -181,7 +226,14 @@ public final class Seal {
    *
    * @param putBy a position by which those of its tuples were put that are not stock
    */
-  void admitFinding(Branch branch, Wait.Matching match, Finding finding, Position putBy) {
+  void admitFinding(
+      Branch branch, Wait.Matching match, Finding finding, Position putBy, long event) {
+    if (state.getSeal().getPremisesCount() > 0 && applies()) {
+      long result = Inputs.hashOf(match.digest(), finding);
+      state.getSealBuilder().getPremisesBuilderList().stream()
+          .filter(it -> it.getResult() == result && it.getRepeatedUntil() == 0)
+          .forEach(it -> it.setRepeatedUntil(event + 1));
+    }
     if (finding.hasSnapshot() || !covers(match)) {
       return;
     }
@@ -201,6 +253,7 @@ public final class Seal {
         finding.getPicksList().stream().anyMatch(it -> match.wants().get(it.getWant()).takes());
     state
         .getSealBuilder()
+        .setHasFoundNew(true)
         .setHasTaken(takes || state.getSeal().getHasTaken())
         .setRead(takes ? 0 : read);
   }

@@ -74,6 +74,9 @@ class ChangedTimeoutsTest {
     skip(50);
 
     assertThat(shop.next().answer(YES)).isTrue();
+    if (way.equals("keyed")) {
+      Outcomes.waiveTheSeal(run);
+    }
     assertThat(run.result(String.class)).isEqualTo("yes");
     assertThat(shop.keys().stream().distinct()).hasSize(keys);
   }

@@ -165,6 +165,9 @@ class RewindsTest {
     assertThat(bank.requests()).containsExactly(new Ask("seat 1"));
 
     run.waive();
+    if (variant.equals("forAnotherTuple")) {
+      Outcomes.waiveTheSeal(run);
+    }
     cluster.skip(MINUTE);
     assertThat(bank.requests()).containsExactly(new Ask("seat 1"), new Ask("seat 2"));
   }
@@ -194,6 +197,9 @@ class RewindsTest {
     cluster.failOver();
     agency.next().answer(new Ask("found"));
 
+    if (variant.equals("silent")) {
+      Outcomes.waiveTheSeal(run);
+    }
     assertThat(run.result(String.class)).isEqualTo("found");
     assertThat(agency.keys().stream().distinct()).hasSize(keys);
   }
@@ -295,6 +301,9 @@ class RewindsTest {
     assertThat(bank.requests()).containsExactly(new Ask("winner"));
 
     run.waive();
+    if (variant.equals("take")) {
+      Outcomes.waiveTheSeal(run);
+    }
     assertThat(run.result(String.class)).isEqualTo("loser");
   }
 

@@ -77,6 +77,9 @@ class ShiftedDrawsTest {
     assertThat(bank.requests()).extracting(Payment::invoice).containsExactlyInAnyOrder(4, 7);
 
     run.waive();
+    if (way.equals("reads") || way.equals("checked late")) {
+      Outcomes.waiveTheSeal(run);
+    }
     var paid = run.result(Invoices.Paid.class).payments();
     assertThat(paid).extracting(Payment::invoice).containsExactlyInAnyOrderElementsOf(due);
     assertThat(bank.requests()).containsAll(paid).doesNotHaveDuplicates();

@@ -31,6 +31,10 @@ final class Purchases {
   static final Mailbox<Text, Text> BOX = Mailbox.of("box", Text.class, Text.class);
   static final Mailbox<Text, Text> CANCEL = Mailbox.of("cancel", Text.class, Text.class);
   static final Operation<Text, Text> MAIL = Operation.of("s", "mail", Text.class);
+  static final Operation<Text, Text> SIGN =
+      Operation.<Text, Text>of("s", "sign", Text.class).keyed();
+  static final Operation<Text, Text> BOOK =
+      Operation.<Text, Text>of("bank", "book", Text.class).prepares();
   static final Operation<Amount, Amount> GET =
       Operation.<Amount, Amount>of("s", "quote/{cents}", Amount.class).method("GET");
   static final Operation<Amount, Amount> SHOW =
@@ -269,6 +273,50 @@ final class Purchases {
       throw flow.abort("cancelled");
     }
     return buy(flow, 1);
+  }
+
+  /** It needs no yes if its request is approved from the start. */
+  @Workflow
+  static long readsItsStateFirst(Flow flow, Text how) {
+    boolean isApproved = flow.tryRead(OK).isPresent();
+    flow.call(GET, new Amount(isApproved ? 1 : 0));
+    var price =
+        switch (how.text()) {
+          case "lots" -> flow.take(SEATS);
+          case "stock" -> flow.read(LIST);
+          default -> flow.peek(LIST).orElseThrow();
+        };
+    flow.publish(price);
+    flow.call(SHOW, new Amount(-1));
+    flow.call(MAIL, new Text("notice"));
+    if (!isApproved) {
+      flow.read(OK);
+    }
+    return buy(flow, price.cents());
+  }
+
+  /** A small purchase waits less long for its signature. */
+  @Workflow
+  static long givesUpIfCheap(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    flow.publish(price);
+    try {
+      flow.call(SIGN.within(price.cents() > 1_000 ? Duration.ofDays(9) : HOUR), new Text("please"));
+    } catch (CallFailed _) {
+      flow.call(SHOW, new Amount(-1));
+    }
+    return buy(flow, price.cents());
+  }
+
+  @Workflow
+  static long asksForAVote(Flow flow, Text unused) {
+    flow.receive(BOX);
+    flow.put(BUDGET, new Amount(flow.take(BUDGET).cents() - 1));
+    long number = flow.take(NUMBER).cents();
+    flow.put(NUMBER, new Amount(number + 1));
+    flow.atCommit(BOOK, new Text("book"));
+    flow.label("status", "ordered");
+    return buy(flow, number);
   }
 
   /** A change at its end makes no difference. One during its sleep has it run again. */

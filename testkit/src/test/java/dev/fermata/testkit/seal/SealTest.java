@@ -19,7 +19,6 @@ import static dev.fermata.testkit.seal.Purchases.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Channel;
-import dev.fermata.core.home.tables.Starvation;
 import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Stub;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a workflow asks and however its yes comes, a yes to 900 never buys at 90,000. */
@@ -218,15 +218,15 @@ class SealTest {
   }
 
   @Test
-  void ifItsTupleKeepsChangingTheWorkflowIsShownAsStarving() {
+  void itStartsAgainOnlyOnceSoABusyTupleStarvesNoApprovedOrder() {
     var run = start("mayBeCancelled", "");
     run.send(BOX, "1", YES);
-    for (int cents = 900; cents < 915; cents++) {
+    for (int cents = 900; cents < 903; cents++) {
       replace(PRICE, cents, cents + 1);
       cluster.skip(HOUR);
     }
 
-    assertThat(Starvation.isStarving(run.status())).isTrue();
+    assertThat(run.status().getEnding().getCommitted()).isTrue();
   }
 
   @Test
@@ -244,18 +244,59 @@ class SealTest {
   }
 
   @Test
-  void lostStockDoesNotUseUpTheException() {
+  void theExceptionHoldsIfAllElseIsAsItWas() {
     cluster.put(NUMBER, ONE);
     var run = start("countsALamp", "");
     var held = shows.next();
-    replace(LAMPS, 1, 10);
-    held.answer(ONE);
-    held = shows.next();
     replace(NUMBER, 1, 2);
     shows.answer(it -> it);
     held.answer(ONE);
 
     assertThat(run.result(Long.class)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lots,false", "stock,false", "peek,false", "lots,true", "stock,true", "peek,true"})
+  void aYesThatIsTheExceptionBuysAtNoOtherPrice(String how, boolean changesInTheRerun) {
+    var quotes = cluster.stub(GET, Amount.class);
+    cluster.put(SEATS, new Amount(900));
+    cluster.put(SEATS, new Amount(90_000));
+    Runnable change =
+        () -> {
+          cluster.take(SEATS, new Amount(900), 1);
+          replace(LIST, 900, 90_000);
+        };
+    var run = start("readsItsStateFirst", how);
+    quotes.next().answer(ONE);
+    var held = shows.next();
+    cluster.put(OK, YES);
+    if (!changesInTheRerun) {
+      change.run();
+    }
+    held.answer(ONE);
+    if (changesInTheRerun) {
+      var second = quotes.next();
+      change.run();
+      second.answer(ONE);
+    }
+    quotes.answer(it -> it);
+    shows.answer(it -> it);
+
+    assertIsSealed(run);
+  }
+
+  @Test
+  void aLateAnswerToACallThatIsSentAgainMayBeForTheRunBefore() {
+    var signatures = cluster.stub(Purchases.SIGN, Text.class);
+    var run = start("givesUpIfCheap", "");
+    var request = signatures.next();
+    var held = shows.next();
+    replace(PRICE, 900, 90_000);
+    held.answer(ONE);
+    cluster.skip(MINUTE);
+    request.answer(YES);
+
+    assertIsSealed(run);
   }
 
   @Test
@@ -282,6 +323,22 @@ class SealTest {
     replace(PRICE, 900, 90_000);
 
     assertIsSealed(run);
+  }
+
+  @Test
+  void aLastLabelIsNoOutputWhileTheVotesAreAwaited() {
+    var votes = cluster.stub(Purchases.BOOK, Text.class);
+    cluster.put(NUMBER, ONE);
+    cluster.put(BUDGET, ONE);
+    var run = start("asksForAVote", "");
+    run.send(BOX, "1", YES);
+    var vote = votes.next();
+    replace(NUMBER, 1, 2);
+    replace(BUDGET, 1, 2);
+    votes.answer(it -> it);
+    vote.answer(YES);
+
+    assertThat(run.result(Long.class)).isEqualTo(2);
   }
 
   @Test

@@ -356,6 +356,9 @@ class TimedOutWaitsTest {
       Change change, String result, int prices) {
     var run = rewoundAfterAYes(new Variation(change, Asking.NOTHING));
 
+    if (change == Change.OTHER_PATTERN) {
+      Outcomes.waiveTheSeal(run);
+    }
     assertThat(run.result(String.class)).isEqualTo(result);
     assertThat(cluster.count(REPLIES)).isZero();
     assertThat(cluster.count(PRICES)).isEqualTo(prices);
@@ -473,7 +476,9 @@ class TimedOutWaitsTest {
     reply("yes");
     changeThePrice();
 
-    assertThat(pass(run)).isEqualTo("new yes");
+    gate.next().answer(new Text(""));
+    waiveALateTuple(run);
+    assertThat(run.result(String.class)).isEqualTo("new yes");
     assertThat(mail.requests()).isEmpty();
   }
 

@@ -69,7 +69,8 @@ public final class Seats {
   private static final Operation<Boast, Nod> BOAST =
       Operation.of(USHER, "boast", Nod.class).keyed().question();
   private static final Channels<Seat> SEATS = Channels.named("seats", Seat.class).asStock();
-  private static final Channels<Counter> COUNTERS = Channels.named("counters", Counter.class);
+  private static final Channels<Counter> COUNTERS =
+      Channels.named("counters", Counter.class).asStock();
 
   private Seats() {}
 
@@ -92,8 +93,7 @@ public final class Seats {
   private static List<Seat> together(Flow flow, Party party) {
     var seats = each(party.reserveMillis() == 0 ? take(flow, party) : settleOn(flow, party));
     if (party.looksLate()) {
-      // Otherwise a retry's newer value would be a reply to what the first run has asked.
-      var _ = flow.read(COUNTERS.asStock().at(party.hall()));
+      var _ = flow.read(COUNTERS.at(party.hall()));
     }
     boast(flow, party, seats);
     var _ = Oracle.askAt(flow, Oracle.CONSULT, seats.toString(), "");
