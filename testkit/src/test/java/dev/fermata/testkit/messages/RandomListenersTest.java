@@ -3,6 +3,7 @@ package dev.fermata.testkit.messages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.api.Copies;
+import dev.fermata.core.workflow.Conflicts;
 import dev.fermata.testkit.Run;
 import dev.fermata.testkit.Sent;
 import dev.fermata.testkit.Stub;
@@ -96,7 +97,7 @@ class RandomListenersTest {
   }
 
   static IntStream seedsOfSeveralRewinds() {
-    return IntStream.concat(IntStream.of(7, 107, 150), seeds()).distinct();
+    return IntStream.concat(IntStream.of(7, 107, 138, 150), seeds()).distinct();
   }
 
   @ParameterizedTest
@@ -148,6 +149,7 @@ class RandomListenersTest {
     private final Map<String, String> replies = new HashMap<>();
     private Price price = FIRST_PRICE;
     private int migrations;
+    private boolean hasWaived;
 
     Trial(int seed, Script script, UnaryOperator<Price> change, int changesAt) {
       this(seed, script, change, tick -> tick == changesAt, false);
@@ -175,6 +177,9 @@ class RandomListenersTest {
       int passed = 0;
       for (int tick = 0; tick <= TICKS; tick++) {
         cluster.skip(TICK);
+        if (migrates) {
+          waiveTheSealOfASleeper();
+        }
         int event = random.nextInt(6);
         if (tick == TICKS) {
           gate.answer(it -> it);
@@ -182,6 +187,9 @@ class RandomListenersTest {
             gate.next().answer(new Text(""));
           }
           cluster.skip(Duration.ofDays(1));
+          if (migrates && waiveTheSealOfASleeper()) {
+            cluster.skip(Duration.ofDays(1));
+          }
         } else if (event < 2) {
           var id = "m" + tick;
           callsBefore.put(id, mail.requests());
@@ -216,6 +224,25 @@ class RandomListenersTest {
       price = change.apply(old);
       cluster.put(Switchboard.PRICES, price);
       cluster.take(Switchboard.PRICES, old, 1);
+    }
+
+    /**
+     * A change that is noticed while the workflow only sleeps has it rerun, which seals it. That is
+     * excused only once, and only if no line listens from the start. Returns whether it has.
+     */
+    private boolean waiveTheSealOfASleeper() {
+      boolean sleepsFirst =
+          script.lines().stream()
+              .allMatch(it -> it.steps().getFirst().verb().compareTo(Verb.RECEIVE) < 0);
+      boolean waives =
+          sleepsFirst
+              && !hasWaived
+              && run.status().getPaused().getDetail().contains(Conflicts.OVER_A_REPLY);
+      if (waives) {
+        hasWaived = true;
+        run.waive();
+      }
+      return waives;
     }
 
     void assertNoMessageGoesToAnEarlierWait() {

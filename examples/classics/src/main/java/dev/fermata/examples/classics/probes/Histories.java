@@ -14,7 +14,7 @@ public final class Histories {
   public record Strung(String workflow, int matches, long sum, @Nullable String approval) {}
 
   /** For {@code sharedHistory} and {@code drain}, the test puts the beads. */
-  public static final Channels<Bead> BEADS = Channels.named("beads", Bead.class);
+  public static final Channels<Bead> BEADS = Channels.named("beads", Bead.class).asStock();
 
   public static final Channels<Strung> STRUNG = Channels.named("strung", Strung.class);
 
