@@ -89,9 +89,10 @@ final class DialogueJudge {
     boolean mayOweADeed = !isSteady && script.steps().stream().anyMatch(Step::byDeeds);
     // A look in vain may show a removal. Each dialogue ends with one, and a failed pin is one too.
     boolean isAtALook = isSealed && detail.contains("the result of a look");
-    boolean isAtANewFare = isSealed && detail.contains("a tuple on fares") && isRewoundBySeat();
+    // Of a new fare and another seat, either may be a reply that was given for the other.
+    boolean hasTwoChanges = isSealed && !script.use().peeks() && isRewoundBySeat();
     require(
-        record.mayHaveHadAReply() || mayOweADeed || isAtALook || isAtANewFare,
+        record.mayHaveHadAReply() || mayOweADeed || isAtALook || hasTwoChanges,
         "it was paused with no reply, and was not retried: %s",
         detail);
   }
