@@ -38,7 +38,7 @@ class TypedTakesIT {
 
   record Twins(@JsonAlias("both") int one, @JsonAlias("both") int other) {}
 
-  record Dates(@JsonAlias("at") Instant from, @JsonAlias("at") Instant to) {}
+  record Spans(@JsonAlias("at") Duration from, @JsonAlias("at") Duration to) {}
 
   sealed interface Payment {}
 
@@ -119,12 +119,12 @@ class TypedTakesIT {
     var twins =
         filled(
             "typed-unspelled",
-            Dates.class,
-            "{'from': '2027-03-01T12:00:00.000Z', 'to': '2027-03-01T12:00:00.000Z'}");
-    var noon = Instant.parse("2027-03-01T12:00:00Z");
+            Spans.class,
+            "{'from': 'PT60M', 'to': 'PT60M'}");
+    var hour = Duration.ofHours(1);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> takes(twins, new Dates(noon, noon)))
+        .isThrownBy(() -> takes(twins, new Spans(hour, hour)))
         .withMessageContaining("Read the channel");
     var asRead = new Transaction().take(twins, client.read(twins).getFirst().tuple(), 1);
     assertThat(client.transact("typed-unspelled-again", asRead).committed()).isTrue();

@@ -48,7 +48,7 @@ class AfterCommitTest {
     cluster.service = _ -> status(204);
     cluster.pass(ofSeconds(11));
     assertThat(cluster.status("o").hasAfterCommit()).isFalse();
-    assertThat(cluster.arrivals.stream().map(it -> it.post()).distinct()).hasSize(1);
+    assertThat(cluster.arrivals.stream().map(it -> it.sent()).distinct()).hasSize(1);
     assertPurgedSoon("o");
   }
 
@@ -79,7 +79,7 @@ class AfterCommitTest {
     assertThat(resolve("resent", false).getAfterCommit()).isEqualTo(afterCommit(1, 0));
     assertThat(resolve("discarded", true).hasAfterCommit()).isFalse();
     cluster.pass(ofSeconds(1));
-    assertThat(cluster.arrivals.getLast().post()).isEqualTo(cluster.arrivals.getFirst().post());
+    assertThat(cluster.arrivals.getLast().sent()).isEqualTo(cluster.arrivals.getFirst().sent());
     assertThat(cluster.arrivals).hasSize(3);
     assertPurgedSoon("resent");
     assertPurgedSoon("discarded");

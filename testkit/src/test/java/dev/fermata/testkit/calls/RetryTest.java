@@ -41,7 +41,7 @@ class RetryTest {
     cluster.start("w", type, attempts);
     assertThat(cluster.result("w")).isEqualTo(result);
     assertThat(cluster.arrivals).hasSize(requests);
-    assertThat(cluster.arrivals.stream().map(it -> it.post()).distinct()).hasSize(1);
+    assertThat(cluster.arrivals.stream().map(it -> it.sent()).distinct()).hasSize(1);
   }
 
   @Test

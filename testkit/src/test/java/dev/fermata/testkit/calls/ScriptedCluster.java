@@ -48,7 +48,12 @@ final class ScriptedCluster {
   private static final HomePolicy BRIEF =
       new HomePolicy(Duration.ofSeconds(10), Duration.ofSeconds(20), false);
 
-  record Arrival(long millis, CallTransport.Post post) {}
+  record Arrival(long millis, CallTransport.Post post) {
+    /** All of the post but the means to take it back, which each attempt has for itself. */
+    List<Object> sent() {
+      return List.of(post.service(), post.baseUrl(), post.operation(), post.workflow(), post.idempotencyKey(), post.replyToken(), post.trace(), post.body(), post.timeoutMillis(), post.http(), post.perishable(), post.once(), post.call());
+    }
+  }
 
   final Scheduler scheduler;
   final List<Arrival> arrivals = new ArrayList<>();
