@@ -116,11 +116,7 @@ class TypedTakesIT {
 
   @Test
   void oneWhoseOutlineIsRefusedSaysThatItCannotCompare() {
-    var twins =
-        filled(
-            "typed-unspelled",
-            Spans.class,
-            "{'from': 'PT60M', 'to': 'PT60M'}");
+    var twins = filled("typed-unspelled", Spans.class, "{'from': 'PT60M', 'to': 'PT60M'}");
     var hour = Duration.ofHours(1);
 
     assertThatIllegalArgumentException()

@@ -51,7 +51,20 @@ final class ScriptedCluster {
   record Arrival(long millis, CallTransport.Post post) {
     /** All of the post but the means to take it back, which each attempt has for itself. */
     List<Object> sent() {
-      return List.of(post.service(), post.baseUrl(), post.operation(), post.workflow(), post.idempotencyKey(), post.replyToken(), post.trace(), post.body(), post.timeoutMillis(), post.http(), post.perishable(), post.once(), post.call());
+      return List.of(
+          post.service(),
+          post.baseUrl(),
+          post.operation(),
+          post.workflow(),
+          post.idempotencyKey(),
+          post.replyToken(),
+          post.trace(),
+          post.body(),
+          post.timeoutMillis(),
+          post.http(),
+          post.perishable(),
+          post.once(),
+          post.call());
     }
   }
 
