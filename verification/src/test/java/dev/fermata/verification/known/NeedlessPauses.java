@@ -15,6 +15,7 @@ final class NeedlessPauses {
   record Unit() {}
 
   static final Channel<Amount> PRICE = Channels.named("prices", Amount.class).at("");
+  static final Channel<Amount> BUDGET = Channels.named("budgets", Amount.class).at("");
   static final Channel<Unit> STOCK = Channels.named("stock", Unit.class).asStock().at("");
   static final Mailbox<Amount, Unit> DECIDE = Mailbox.of("decide", Amount.class, Unit.class);
   static final Operation<Amount, Amount> MAIL = Operation.of("office", "mail", Amount.class);
@@ -46,6 +47,15 @@ final class NeedlessPauses {
     }
     flow.call(MAIL, new Amount(900));
     return flow.receive(DECIDE).body().cents();
+  }
+
+  /** Its label leaves with its sleep, and so after both debits. */
+  @Workflow
+  static int debitsTwice(Flow flow, Unit unused) {
+    flow.label("status", "approved");
+    int left = flow.take(PRICE).cents() + flow.take(BUDGET).cents();
+    flow.sleep(Duration.ofHours(1));
+    return left;
   }
 
   /** Nobody replies to its mail, and the price is older than the workflow. */

@@ -53,6 +53,21 @@ class NeedlessPausesTest {
   }
 
   @Test
+  @KnownBug(number = 4245, failsWith = "A reply has come since")
+  void aLabelBeforeTwoDebitsDoesNotMakeOneAReplyToTheOther() {
+    cluster.put(NeedlessPauses.BUDGET, new Amount(1));
+    var run = cluster.start("debitsTwice", new Unit());
+    cluster.skip(Duration.ofMinutes(1));
+    cluster.put(NeedlessPauses.BUDGET, new Amount(2));
+    cluster.take(NeedlessPauses.BUDGET, new Amount(1), 1);
+    cluster.skip(Duration.ofMinutes(90));
+    cluster.put(PRICE, new Amount(950));
+    cluster.take(PRICE, new Amount(900), 1);
+
+    assertThat(run.result(Integer.class)).isEqualTo(952);
+  }
+
+  @Test
   @KnownBug(number = 3264, failsWith = "A reply has come since")
   void aTupleThatIsOlderThanTheWorkflowIsNoReply() {
     cluster.put(STOCK, new Unit());

@@ -90,7 +90,8 @@ final class DialogueJudge {
     // A look in vain may show a removal. Each dialogue ends with one, and a failed pin is one too.
     boolean isAtALook = isSealed && detail.contains("the result of a look");
     // Of a new fare and another seat, either may be a reply that was given for the other.
-    boolean hasTwoChanges = isSealed && !script.use().peeks() && isRewoundBySeat();
+    boolean hasTwoChanges =
+        isSealed && !script.use().peeks() && !record.fareChanges.isEmpty() && isRewoundBySeat();
     require(
         record.mayHaveHadAReply() || mayOweADeed || isAtALook || hasTwoChanges,
         "it was paused with no reply, and was not retried: %s",

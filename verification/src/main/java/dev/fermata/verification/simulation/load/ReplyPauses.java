@@ -69,6 +69,14 @@ final class ReplyPauses {
       // If only silences have come, any change retries it, and a late letter can then pause it.
       var habit = Json.parse(order.submission.input(), Habit.class);
       return habit.usesTheCue() || !isOverAChange(paused) ? recuesDuring(order) : 0;
+    } else if (type.equals(Repairs.TYPE)) {
+      // One that loses its permit to another is rerun past its calls, and so is sealed.
+      boolean isAtAPost =
+          paused.getDetail().contains("It would get the answer to")
+              && services.hasPostedForADeedOf(order.id);
+      return isAtAPost
+          ? during(order).stream().filter(it -> it.submission.type().equals(type)).count()
+          : 0;
     }
     return MATCH_BEFORE_A_DEED.contains(type) && services.hasPostedForADeedOf(order.id)
         ? during(order).size()
