@@ -108,6 +108,7 @@ that was busy with other work; the pages say which.
 
 | Speed and scale | |
 | --- | --- |
+| [What the fixes cost](what-the-fixes-cost.md) | The purchase before and after the fixes that followed release 0.6 |
 | [The baseline](baseline.md) | The first version that worked |
 | [Making a purchase cheap](speed.md) | Each step, and what is left |
 | [What a purchase costs](cost-of-a-purchase.md) | Two forms of the store, half the disk traffic, and CPU that did not fall; how far each layer is from the roofline |
