@@ -9,7 +9,8 @@ from adapters import INSTALLED
 
 
 def output_of(command, source):
-    done = subprocess.run([*command, textwrap.dedent(source)], cwd=INSTALLED, text=True, capture_output=True, timeout=120)
+    words = [*command, textwrap.dedent(source)]
+    done = subprocess.run(words, cwd=INSTALLED, text=True, capture_output=True, timeout=120)
     assert done.returncode == 0, done.stderr
     return done.stdout.split()
 
