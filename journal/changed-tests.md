@@ -1681,3 +1681,48 @@ A model that wrote none of these changes read their diffs, and ran nothing. It d
 | The audit's forgery of a second lease | As strict | The checker is unchanged. The forgery now copies only a claim whose lease is sure to last, and must still be caught. |
 | `SecurityIT`, `Bank`, `BodyAggregatorTest`, `ProgramSchemasTest` | As strict | Only their set-up has changed. |
 | `ApproversAndOperatorsIT`, and the nine tests that quote plain words | As strict | Each looks for the new words in the same place. |
+
+## A second reading of the changes since 3235b326
+
+A model that wrote none of these changes read their diffs up to d0b0bd0b7, and ran nothing. "By design" means that the test accepts a pause after a rerun across an output, which is the price of [the seal](the-seal.md). It found no test that now accepts a wrong commit. The programs of the requisition and of Tidewell are unchanged.
+
+| Test | What changed | Verdict | Reason |
+| --- | --- | --- | --- |
+| `OrdersTest.aWatcherThatHadLostToItsParent…` | For a while it took any `conflict`. It now waives the seal, and then demands the pause that names the owed deed. | Wrongly loosened, and then restored | The old assertion is back, so it is looser only by design. |
+| `Settings.TINY` | It has a new share of 64 KiB for the log's backlog. The first try had 8 KiB, at which seed 79 failed. | Stricter than before, with an open lead | There was no such share before. But it was raised after a seed had failed, and [nothing shows that the cause is gone](replica-memory.md#wrong-guesses). It is now 256 batches, where the failing one was 32. A real lane has its part of 3% of the heap, which can be less than 32 batches. |
+| `Region`, and so `SplitBrainTest`, `ArchiveTest` and `DamagedArchiveTest` | It keeps the default share in place of that one. | As strict | Their loads, seeds and assertions are as before. Under the small share their starts were refused, so no test of regions meets a lack of memory. A change that made `SplitBrainTest` repeat those starts was reverted. |
+| `SplitRoomTest.soDoesANodeThatHasMissedOne` | After it had failed, it waits 30 s before the fault, and asserts that the node has flushed its state. | As strict about the split | The disk's size and both assertions are the same. The excess was about the size of the parent's own state, which a node that has not flushed must write again with or without a split. That cause is inferred from the sizes. No case has such a node on a tight disk. |
+| `DiffsTest.aLightLoadIsSavedSeldom…` | It waits 3 s before it measures. | As strict | It has no fault, and measures a steady state. Its span and bounds are the same. |
+| `Fleet` | A node that names no format gets replicas of the newest, and not of the oldest. | As strict | Such a node reports the newest. The tests of upgrades name their formats, and keep them. |
+| `MeteredStore`, `ObservedStore`, `ClusterShape` | The new `IndexCheck` runs in some seeds, and its reads are not counted. | As strict, with a new check | Only that check is exempt, and the bound is the same. It can fill a cache that a later task would have had to fill, so in those seeds the bound may miss a costly read. Seeds with the real budgets do not run it. |
+| `DialogueJudge`, with `Customer` and `DialogueRecord` | A deed may not follow a sleep that began before a change, and a look no longer excuses every pause. A seal is excused if a harmless change may have restarted a timer, and needs no reply at a look in vain. | Stricter on commits, looser by design on pauses | These excuses apply only to a seal. The judge knows of a reply only once a call tells of it, and three steps in ten do not tell. So there it would not notice a needless seal after a reply. |
+| `DialogueJudge`'s `hasTwoChanges` | A seal needs no reply if the dialogue has lost both its fare and its seat. | Wrongly loosened, slightly | It tests only for the lost seat, and not that a fare has changed by then. So it also excuses a seal after one change. It excuses no commit. |
+| The simulation's `Permits` | It reads the clock before its take, and no longer in each call after it. | Looser by design | A rerun now reads a fresh clock, so the old program would change its deeds. This changes the workload, and the load no longer has a reading that follows its match. |
+| The simulation's `Seats` | Its counters are stock for every party, and not only for those that look late. | Looser by design | A new counter together with a lost seat now seals a rerun. This changes the workload, and that load no longer tries the seal's exception on a counter. |
+| `RandomListenersTest` | One seal may be waived in a script whose lines all begin without listening. Seed 138, which showed it, is now always run. | Looser by design | The excuse is for one pause with that text, and only among migrations. The check of each message is the same. |
+| `Simulation`, `ArchiveClient`, `BackupClient`, `AppliedLog` | They feed the new `JournalCheck`. | Stricter | Nothing was removed. |
+| `ConflictCheck`, `Rehearsal`, `Proposals`, `TestCluster` | `changingEachMatch()` also changes matches in the middle of a run, and several at once. | Stricter | Every old change is still tried, with the same exception for a lost take. |
+| `GeneratedRewindsTest`, `RandomRetriesTest`, `RandomWaitsTest`, `RandomReservationsTest` | They run on four kinds of worker. | Stricter | The seeds, draws and judges are the same. One run in ten must still commit after a rewind with no operator, now counted over all four. Each kind guesses always or never, so none has the default threshold. |
+| `RewindsTest`, `ChangedTimeoutsTest`, `ChangedOrdersTest`, `QuestionOrderTest`, `ReviewTest`, `TimedOutWaitsTest`, `HarmlessRewindsTest`, `RetryAmongOtherWaitsTest`, `PolledRepliesTest`, `StaleRepliesTest`, `MigratedAnswersTest`, `MigratedTermsTest`, `MigratedMatchesTest`, `MigratedStockTest`, `ShiftedDrawsTest`, a case of `RepliesTest`, with `Outcomes` and `Versions` | Some cases demand a pause at the seal, waive it, and go on. | Looser by design | The pause is demanded with its text, and the old results follow. Two cases of `StaleRepliesTest` skip a minute and not an hour, since the wait for the pause now passes that time. |
+| `PeekTest.aRewindToAnEarlierMatchLooksAgain` | It needs a waiver, and expects the new price. | Looser by design on the pause, and as exact | A peek after a retried match is now fresh. |
+| `ExpiredOfferTest`, `RepliesTest`, `MigratedRepliesTest`, `BetweenReviewAndRetryTest`, `OldRepliesTest`, `LastMomentTest`, two more cases of `PolledRepliesTest` | They demanded that the run goes on, and now demand a pause or a seal. | Stricter on commits, looser by design on pauses | Each allows one outcome, as before. `aNewMessageIsNotStuckBehindThatOne` is unchanged, but the old message now pauses it first, so it shows less than its name says. |
+| `Theatre`, `Invoices`, `Refunds`, `BoxOffice`, `Approvals`, `Deadlines`, `Polls`, `Retries`, `Swaps`, `Timetables`, and the classics' `Conflicts` and `Histories` | A channel of data is declared as stock, or a look has moved to another channel. | Looser by design | They follow the manual's advice, and their assertions are the same. None of those channels carries an approval. |
+| `MigratedMatchesTest.aTakeAfterACountIsNotMadeAgain` | It demanded that the migration is refused. It now demands the old tuple, and no rewind. | As exact, for a new rule | The refusal was for a take that was made again, which no longer happens. That tuple is still there and still matches. No case now shows that refusal for the workflow's own tuples. |
+| `SealTest` | It is new, but two cases have changed since it was written. A timeout after the last reply starts again only once, and lost stock now ends the exception. | The first follows a new rule, and the second is looser by design | The first demands a commit where it had demanded starving. The case that let a rerun have both other stock and a new counter is gone, and new cases demand a seal for such a pair. |
+| `RetryTest`, `AfterCommitTest`, `ScriptedCluster` | They compare posts without the new means to take one back. | As strict | All thirteen old fields are still compared. |
+| `TypedTakesIT` | Its refused outline has durations in place of instants. | As strict | An instant now matches in any spelling, so it could not show the refusal. The assertions are the same. |
+| `OldReleasesIT`, with `make.py` | It has the release 3235b326, whose two rewound workflows may or may not pause. Its waivers name the pause. | Stricter | The older releases keep every check. For the new one an operator had already waived, and the results are exact. |
+| `RepairIT` | Acceptances and waivers name their pause, and a stale one must fail. | Stricter | It ends at 90,000 and not 901, because it now changes the price again and accepts that pause by name. |
+| The audit's `approvals.mjs`, `bookings.mjs` and `turns.mjs` | They pass the pause's id. | As strict | No check, fault or timing has changed. |
+| `UpgradeCheckTest`, `OldRewindsTest`, `LateMessagesTest` | Two more workflows must be listed, and a field and a wording have changed. | As strict | The lists are still exact. |
+| `LedgerTest` | The ceilings may add up to 96% of the heap, and not 84%. | Looser, by the design of [the replicas' bound](replica-memory.md) | The old uses keep their limits, and the two new ones were not counted at all. Only 4% is now left for whatever is still uncounted. |
+| `BackupCutTest`, `PullTest`, `ArchiveModesTest`, `ArchiveUpkeepTest`, `DamagedArchiveTest`, `RestoredPreparesTest`, `SettlingTest`, `RulesTest`, `SlowSyncsTest`, `PullIT`, `SecurityIT`, `OrderedReadsIT`, `ApproversAndOperatorsIT`, `OrderedReadsTest`, `TicketsTest`, `DecidedHoldsTest`, `HttpCallTransportTest`, `MemoryBudgetTest`, `MigratedPeeksTest`, `ComparisonCostTest`, and the clients' `test_services.py` and `proxy.py` | They gain cases or assertions. | Stricter | The old ones stay. Only helpers, signatures and the places in a longer list have changed. |
+| `DocumentsIT`, `S3Server`, `SpaceHarness`, `WorkerPoolTest`, `MessageRacesTest`, `WorkflowTextTest`, `ExactnessTest`, and the continuations' `Run` and `Source` | Set-up, signatures, one more release's name, and another lambda as a sample. | As strict | No assertion was weakened. |
+| Planted `reply-goes-to-any-wait`, `question-may-move` and `reply-to-a-dropped-call` | They break the seal, since the guard is gone. | As strict for the first and the last | `question-may-move` is now a coarser bug than its name says: a sealed run gets any message. |
+| Planted `past-ignores-matches` | It also removes the renewal from the past. | As strict | The renewal would hide the mistake. So nothing shows that the match alone is needed there. |
+| Planted `double-lease`, `trusted-old-disk`, `resent-once-call`, `feed-skips-timestamp-cache`, `commit-skips-timestamp-cache`, `patch-forgets-old-debts`, `promotion-drops-releases`, `replay-keeps-old-timers`, `replay-never-stands`, `ticket-expires-early`, `ticket-ignores-holds`, `unanswered-deed-not-owed` | They are refitted to the code. | As strict | Each makes the same mistake. |
+
+### After that reading
+
+- `DialogueJudge.hasTwoChanges` now also demands that a fare has changed, as the reader asked.
+- 100 seeds ran with the share of `Settings.TINY` at 8 KiB. None failed for lack of progress. One, seed 42, failed on a seal's pause in the load `Permits`, at the answer to a keyed call. That was before the seal's last change, and nobody has looked into it.
