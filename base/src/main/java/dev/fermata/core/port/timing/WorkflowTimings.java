@@ -116,10 +116,10 @@ public final class WorkflowTimings extends TimingGroup {
   public final long wantedPollMillis = vary(2_000);
 
   /** How long a request is open before its sender first asks whether it is still wanted. */
-  public final long firstWantedPollMillis = 1_000;
+  public final long firstWantedPollMillis = vary(1_000);
 
   /** How long a request that was given up may stay open for a 202 that would need a notice. */
-  public final long lingerMillis = 60_000;
+  public final long lingerMillis = vary(60_000);
 
   /**
    * How long calls to a service must keep failing before it counts as down, so that a short outage
