@@ -135,9 +135,9 @@ public final class Seal {
 
   private void addPremises(List<SealState.Premise> premises) {
     var seal = state.getSealBuilder();
-    for (var premise : seal.hasCause() ? premises : List.<SealState.Premise>of()) {
+    for (var premise : premises) {
       var kept = seal.getPremisesCount() < MAX_PREMISES ? premise : UNKNOWN_PREMISES;
-      if (premise.getMatch() != seal.getCause().getMatch()
+      if (!(seal.hasCause() && premise.getMatch() == seal.getCause().getMatch())
           && seal.getPremisesList().stream().noneMatch(it -> it.getResult() == kept.getResult())) {
         seal.addPremises(kept);
       }
@@ -216,9 +216,24 @@ public final class Seal {
 
   /** An answer belongs to its request, so that of a deed which this run has sent is safe. */
   void admitPost(Branch branch, Intent deed) {
-    if (applies() && isWhole() && interpreter.conversation().oldCalls.wasOut(deed.getCall())) {
+    if (applies()
+        && isWhole()
+        && interpreter.conversation().oldCalls.wasOut(deed.getCall())
+        && !hasFoundTheSame()) {
       throw Conflicts.overAReply("the answer to " + Descriptions.subject(deed), branch.location());
     }
+  }
+
+  /**
+   * Whether the run was cut for stock, and has found again all that the earlier runs' outputs had
+   * rested on. Then there is no other data for an answer to have been given for.
+   */
+  private boolean hasFoundTheSame() {
+    var seal = state.getSeal();
+    return !seal.hasCause()
+        && !seal.getHasOldReply()
+        && seal.getPremisesCount() > 0
+        && seal.getPremisesList().stream().allMatch(it -> it.getRepeatedUntil() > 0);
   }
 
   /**
