@@ -150,6 +150,17 @@ final class Purchases {
     return buy(flow, price.cents());
   }
 
+  /** It needs a yes only above 1,000, and looks for that before it shows anything. */
+  @Workflow
+  static long looksIfDear(Flow flow, Text unused) {
+    var price = flow.read(PRICE);
+    if (price.cents() > 1_000) {
+      flow.take(OK);
+    }
+    flow.call(SHOW, price);
+    return buy(flow, price.cents());
+  }
+
   @Workflow
   static long sleepsAfterItsProgress(Flow flow, Text unused) {
     var price = flow.read(PRICE);

@@ -360,6 +360,19 @@ class SealTest {
     assertThat(run.result(Long.class)).isEqualTo(2);
   }
 
+  /** No premise stops this run, since the run before never looked for a yes. */
+  @Test
+  void soMayOneThatOnlyTheRerunLooksFor() {
+    var run = start("looksIfDear", "");
+    var held = shows.next();
+    cluster.put(OK, YES);
+    replace(PRICE, 900, 90_000);
+    shows.answer(it -> it);
+    held.answer(ONE);
+
+    assertIsSealed(run);
+  }
+
   private Run start(String type, String how) {
     var run = cluster.start(type, new Text(how));
     cluster.skip(MINUTE);
