@@ -17,7 +17,6 @@ class FloodAfterAnOutageTest {
   }
 
   @Test
-  @KnownBug(number = 3659, failsWith = "those that timed out")
   void alsoHalfAMinuteAfterAnOutageOfTheService() {
     assertThatLaterWorkflowsCommit(15_000);
   }

@@ -15,7 +15,6 @@ class StarvedCallsTest {
   }
 
   @Test
-  @KnownBug(number = 3652, failsWith = "those that timed out")
   void aCallThatFailedOnceIsSentAgainInAFlood() {
     assertThatRetriesAreSent(40);
   }
@@ -26,7 +25,6 @@ class StarvedCallsTest {
   }
 
   @Test
-  @KnownBug(number = 3652, failsWith = "those that were not captured")
   void aPaymentIsCapturedInAFlood() {
     assertThatPaymentsAreCaptured(40);
   }

@@ -52,6 +52,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
 
+  private final WorkflowTable workflows;
   private final CallQueue queue;
   private final CallPolls polls;
   private final WorkerPool workerPool;
@@ -80,6 +81,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     this.timer = timer;
     this.budget = budget;
     this.shard = shard;
+    this.workflows = workflows;
     this.queue = workflows.callQueue();
     this.polls = new CallPolls(workflows, loop);
     this.workerPool = workerPool;
@@ -100,7 +102,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
     for (var intent : append.getProgress().getIntentsList()) {
       if (isCall(intent)) {
         var service = service(intent.getService());
-        service.lastRequestBytes = Math.max(service.lastRequestBytes, intent.getRequest().size());
+        service.memory.expect(intent.getRequest().size());
         boolean full = !service.hasRoomForNewCall(append);
         // A call to a service without an address is let through to fail at once, so that its author
         // learns of the mistake.
@@ -245,7 +247,7 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
 
   @Override
   public void sending(String name, ByteString call, IntSupplier requestBytes) {
-    service(name).charge(call, requestBytes.getAsInt());
+    service(name).memory.charge(call, requestBytes.getAsInt());
   }
 
   @Override
@@ -272,8 +274,8 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
-  public void succeeded(String name) {
-    service(name).succeeded();
+  public void succeeded(String name, long millis) {
+    service(name).succeeded(millis);
     monitor.attempted(name, Monitor.Attempted.SUCCEEDED);
   }
 
@@ -337,7 +339,8 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   private ServiceCalls service(String name) {
     var service = services.get(name);
     if (service == null) {
-      service = new ServiceCalls(name, shard, queue, homeLog, router, loop, budget, this::dispatch);
+      service =
+          new ServiceCalls(name, shard, workflows, homeLog, router, loop, budget, this::dispatch);
       services.put(name, service);
     }
     return service;

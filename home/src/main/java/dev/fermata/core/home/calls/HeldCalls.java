@@ -3,8 +3,9 @@ package dev.fermata.core.home.calls;
 import java.util.function.LongSupplier;
 
 /**
- * Foresees how long a new call would wait for its service's rate or limit, by Little's law: the
- * calls that wait, times how long each has lately taken to leave.
+ * The calls that wait at one home for their turn at a service, and how long each has lately taken
+ * to leave. Only the time in which some were waiting counts, so that is the service's capacity, and
+ * not the rate at which calls happened to come.
  */
 public final class HeldCalls {
   /** Once it has seen this many calls and this much time, it halves the weight of both. */
@@ -22,8 +23,16 @@ public final class HeldCalls {
     this.tickedAt = now;
   }
 
+  public long count() {
+    return count.getAsLong();
+  }
+
   public boolean isEmpty() {
-    return count.getAsLong() == 0;
+    return count() == 0;
+  }
+
+  public double waitMillis() {
+    return isEmpty() ? 0 : (count() + 1) * millisPerCall();
   }
 
   /** Counts as if one more were about to leave, so it grows while none does. */
@@ -31,16 +40,12 @@ public final class HeldCalls {
     return busyMillis / (sent + 1);
   }
 
-  public double waitMillis() {
-    return isEmpty() ? 0 : (count.getAsLong() + 1) * millisPerCall();
-  }
-
   void sent(int calls) {
     sent += calls;
   }
 
   void tick(long now) {
-    busyMillis += isEmpty() ? 0 : (double) (now - tickedAt);
+    busyMillis += count() == 0 ? 0 : (double) (now - tickedAt);
     tickedAt = now;
     if (sent >= CALLS_REMEMBERED && busyMillis >= MILLIS_REMEMBERED) {
       sent /= 2;

@@ -2,8 +2,10 @@ package dev.fermata.core.home.calls;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
+import dev.fermata.core.home.state.AwaitedPost;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.CallQueue.Section;
+import dev.fermata.core.home.state.WorkflowTable;
 import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
@@ -23,6 +25,7 @@ import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.service.TicketCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -57,21 +60,10 @@ final class ServiceCalls {
   /** The same for a pulled service, whose offers wait for a broker's log entry too. */
   private static final int MAX_PULLED_OFFERS = 256;
 
-  /** Smaller requests are covered by {@link #CALL_BYTES}. */
-  private static final int MIN_CHARGED_BYTES = 2 << 10;
-
-  /** About the heap that a call in flight takes at its sender, with its connection. */
-  private static final int CALL_BYTES = 3 << 10;
-
-  /** Calls are charged in lots of this many, so a service may always have fewer in flight. */
-  private static final int CALLS_IN_A_LOT = 64;
-
-  /**
-   * The sections that share, round-robin, the room left by held calls, so that no section's backlog
-   * starves another.
-   */
+  /** The sections that take turns, so that no section's backlog starves another. */
   private static final List<Section> ROUND_ROBIN =
       List.of(
+          Section.HELD,
           Section.EARLY_RETRY,
           Section.RETRY,
           Section.DETACHED_NEW,
@@ -83,6 +75,7 @@ final class ServiceCalls {
   private record Offer(Section section, long madeAt) {}
 
   private final int shard;
+  private final WorkflowTable workflows;
   private final CallQueue queue;
   private final HomeLog homeLog;
   private final Router router;
@@ -100,24 +93,23 @@ final class ServiceCalls {
   final UnofferedCalls newCalls = new UnofferedCalls();
   private final Map<ByteString, Offer> offers = new HashMap<>();
 
-  /** The sizes of the large requests that are being sent. */
-  private final Map<ByteString, Integer> charged = new HashMap<>();
-
-  final MemoryBudget.Account memory;
-  private long chargedLots;
-
-  /** The next requests are expected to be as large. */
-  int lastRequestBytes;
+  final CallMemory memory;
 
   /** For each section, a lower bound on the due times. Scans begin there, to skip deleted keys. */
   final long[] earliestDue = new long[Section.values().length];
+
+  /** For how long a successful request has lately kept its place. */
+  private double usualMillis;
+
+  /** Since then, scans may have passed over calls that were too late. It is 0 if none has. */
+  private long passedOverAt;
 
   /** New calls that were let through, and that the log has yet to apply. */
   int admitted;
 
   /**
    * The sections of {@link #ROUND_ROBIN}, least recently served first. So one that waits for a
-   * token keeps its place while early retries, which need none, are served.
+   * token keeps its place while first attempts, which need none, are served.
    */
   private final List<Section> turns = new ArrayList<>(ROUND_ROBIN);
 
@@ -148,7 +140,7 @@ final class ServiceCalls {
   ServiceCalls(
       String name,
       int shard,
-      CallQueue queue,
+      WorkflowTable workflows,
       HomeLog homeLog,
       Router router,
       Loop loop,
@@ -156,23 +148,36 @@ final class ServiceCalls {
       Runnable dispatch) {
     this.name = name;
     this.shard = shard;
-    this.queue = queue;
+    this.workflows = workflows;
+    this.queue = workflows.callQueue();
     this.homeLog = homeLog;
     this.router = router;
     this.loop = loop;
     failureLog = new FailureLog(homeLog, loop);
     permits = new Permits(name, shard, router, loop, dispatch);
     health = new ServiceHealth(loop.timings().workflow(), loop.millis());
-    // Calls to a service that is down or pulls wait for that service, and hold no start back.
-    held =
-        new HeldCalls(() -> health.isDown() || isPulled() ? 0 : count(Section.HELD), loop.millis());
-    memory = budget.open(MemoryBudget.Use.REQUESTS_IN_FLIGHT);
+    held = new HeldCalls(this::waitingForATurn, loop.millis());
+    memory = new CallMemory(budget);
     respondedAt = loop.millis();
     usedAt = loop.millis();
   }
 
   private long count(Section section) {
     return queue.count(name, section);
+  }
+
+  /** The calls to a service that is down wait for that service, and hold no start back. */
+  private long waitingForATurn() {
+    if (health.isDown()) {
+      return 0;
+    }
+    long owed = count(Section.DETACHED_NEW) + count(Section.ENDING_NEW);
+    return count(Section.HELD) + (isScarce() ? owed : 0);
+  }
+
+  /** Whether one call's turn is lost to the others. */
+  private boolean isScarce() {
+    return permits.areNeeded() || isPulled() || limit() < MAX_IN_FLIGHT;
   }
 
   private long offered(Section section) {
@@ -190,36 +195,18 @@ final class ServiceCalls {
   }
 
   private long room() {
-    long room = freePlaces();
     chargeCalls();
-    if (lastRequestBytes < MIN_CHARGED_BYTES) {
-      boolean holdsLittle = charged.isEmpty() && chargedLots == 0;
-      return holdsLittle || memory.room() > 0 ? room : Math.min(room, 0);
-    }
-    long affordable = memory.room() / lastRequestBytes + (charged.isEmpty() ? 1 : 0);
-    return Math.min(room, affordable - admitted - offers.size());
+    return Math.min(freePlaces(), memory.room(admitted + offers.size()));
   }
 
   /** The calls that have spent the memory may be waiting for the locks that these free. */
   private long roomForEndings() {
-    return charged.isEmpty() && lastRequestBytes < MIN_CHARGED_BYTES ? freePlaces() : room();
+    return memory.hasOnlySmallRequests() ? freePlaces() : room();
   }
 
   /** A pulled call has no sender among the nodes, and so takes no memory there. */
   private void chargeCalls() {
-    long lots = (inFlight() + admitted + offers.size()) / CALLS_IN_A_LOT;
-    lots = lots == 0 || isPulled() ? 0 : lots;
-    if (lots != chargedLots) {
-      memory.add((lots - chargedLots) * CALLS_IN_A_LOT * CALL_BYTES);
-      chargedLots = lots;
-    }
-  }
-
-  void charge(ByteString call, int bytes) {
-    lastRequestBytes = bytes;
-    if (bytes >= MIN_CHARGED_BYTES && charged.putIfAbsent(call, bytes) == null) {
-      memory.add(bytes);
-    }
+    memory.setCalls(isPulled() ? 0 : inFlight() + admitted + offers.size());
   }
 
   void removed(ByteString call) {
@@ -228,10 +215,7 @@ final class ServiceCalls {
     if (!offers.isEmpty()) {
       offers.remove(call);
     }
-    var bytes = charged.isEmpty() ? null : charged.remove(call);
-    if (bytes != null) {
-      memory.add(-bytes);
-    }
+    memory.release(call);
   }
 
   boolean hasQueued() {
@@ -336,6 +320,10 @@ final class ServiceCalls {
     long lapsed = loop.millis() - loop.timings().workflow().callResendMillis;
     offers.values().removeIf(offer -> offer.madeAt <= lapsed);
     keptPlaces.values().removeIf(keptAt -> keptAt <= lapsed);
+    if (passedOverAt != 0 && passedOverAt <= lapsed) {
+      passedOverAt = 0;
+      Arrays.fill(earliestDue, 0); // A rewind may have given one of them a longer timeout.
+    }
     long kept = count(Section.DETACHED_FAILED) + count(Section.VOTED) + count(Section.ACCEPTED);
     if (hasQueued() || inFlight() + kept > 0) {
       usedAt = loop.millis();
@@ -350,7 +338,8 @@ final class ServiceCalls {
     placesOfEndings += keptPlaces.remove(prepare) == null ? 0 : 1;
   }
 
-  void succeeded() {
+  void succeeded(long millis) {
+    usualMillis += ((double) millis - usualMillis) / 8;
     noteResponse();
     health.succeeded();
     usedAt = loop.millis();
@@ -411,7 +400,7 @@ final class ServiceCalls {
     if (offers.values().stream().anyMatch(offer -> offer.madeAt < lateIfBefore)) {
       return 0;
     }
-    long due = dueIn(Section.HELD) + dueIn(Section.ENDING_NEW);
+    long due = dueIn(Section.ENDING_NEW);
     for (var section : ROUND_ROBIN) {
       due += dueIn(section);
     }
@@ -463,7 +452,9 @@ final class ServiceCalls {
       offer(Section.ENDING_RETRY, wakes);
       offer(Section.ENDING_REFUSED, wakes);
     }
-    offer(Section.HELD, wakes);
+    if (!health.isDown()) {
+      offer(Section.EARLY_RETRY, wakes);
+    }
     // One that took all tokens in its turn, and earned none, would hold the others to the probes'
     // rate.
     var wantTokens = EnumSet.noneOf(Section.class);
@@ -500,7 +491,7 @@ final class ServiceCalls {
     }
     if (wanted > 0) {
       int offered = offerOldest(section, wanted, wakes);
-      held.sent(section == Section.HELD ? offered : 0);
+      held.sent(isUrgent(section) || section == Section.DETACHED_NEW ? offered : 0);
       if (health.needsToken(urgent)) {
         health.spend(offered);
         mostRetried.queueSpent(section, offered);
@@ -514,8 +505,11 @@ final class ServiceCalls {
     int index = section.ordinal();
     int before = offers.size();
     if (section == Section.HELD && newCalls.size() == count(section) - offered(section)) {
-      newCalls.due(now, wanted).forEach(it -> offer(section, it.workflow(), it.queued(), wakes));
-      return offers.size() - before;
+      var oldest = newCalls.due(now, wanted);
+      if (oldest.stream().noneMatch(it -> isTooLate(it.workflow(), it.queued()))) {
+        oldest.forEach(it -> offer(section, it.workflow(), it.queued(), wakes));
+        return offers.size() - before;
+      }
     }
     long from = earliestDue[index];
     earliestDue[index] = Long.MAX_VALUE;
@@ -524,6 +518,10 @@ final class ServiceCalls {
         name,
         from,
         item -> {
+          if (item.due() <= now && isTooLate(item.workflow(), item.call())) {
+            passedOverAt = passedOverAt == 0 ? loop.millis() : passedOverAt;
+            return true;
+          }
           earliestDue[index] = Math.min(earliestDue[index], item.due());
           if (item.due() <= now && !offers.containsKey(item.call().getCall())) {
             offer(section, item.workflow(), item.call(), wakes);
@@ -531,6 +529,21 @@ final class ServiceCalls {
           return item.due() <= now && offers.size() - before < wanted;
         });
     return offers.size() - before;
+  }
+
+  /**
+   * Whether a call has waited for most of its timeout, and would hardly be answered in the rest. If
+   * it were sent, it would time out and give up its place while its service still works on it. The
+   * calls behind it would follow, far above the limit, and none of them would be answered in time.
+   */
+  private boolean isTooLate(String id, QueuedCall queued) {
+    var workflow = usualMillis >= 1 && isScarce() ? workflows.find(id) : null;
+    var call = workflow == null ? null : AwaitedPost.of(workflow.calls(), queued.getCall());
+    if (call == null || call.isPatient()) {
+      return false;
+    }
+    long left = call.madeAt() + call.timeoutMillis() - homeLog.now();
+    return left < Math.min(2 * usualMillis, call.timeoutMillis() / 2.0);
   }
 
   /** Offers the calls that have failed most, in this section's turn, and returns how many. */

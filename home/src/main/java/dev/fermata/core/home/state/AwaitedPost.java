@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
  * An open call with a timeout, whose answer is being posted.
  *
  * @param madeAt in shard time
+ * @param isPatient whether it is a vote whose timeout begins anew while it only waits for its turn
  */
-public record AwaitedPost(String service, String operation, long madeAt, long timeoutMillis) {
+public record AwaitedPost(
+    String service, String operation, long madeAt, long timeoutMillis, boolean isPatient) {
   /** How many of these calls await an answer from their service, with or without a timeout. */
   public static int countIn(CallTable table) {
     int count = 0;
@@ -26,6 +28,10 @@ public record AwaitedPost(String service, String operation, long madeAt, long ti
     var intent = entry.delivery.intent;
     long timeout = intent.getTimeoutMillis();
     return new AwaitedPost(
-        intent.getService(), intent.getOperation(), entry.deadline - timeout, timeout);
+        intent.getService(),
+        intent.getOperation(),
+        entry.deadline - timeout,
+        timeout,
+        intent.getPrepares().getPatient());
   }
 }

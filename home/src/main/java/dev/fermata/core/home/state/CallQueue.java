@@ -104,8 +104,8 @@ public final class CallQueue {
     /** An attempt has ended this long after it got its sender: by an answer, error or timeout. */
     default void timed(String service, long millis, boolean failed) {}
 
-    /** An attempt has got a 2xx. */
-    default void succeeded(String service) {}
+    /** An attempt has got a 2xx, so long after it got its sender. That is 0 for a 202. */
+    default void succeeded(String service, long millis) {}
 
     /**
      * An attempt has failed, and the report gives the call's new state.

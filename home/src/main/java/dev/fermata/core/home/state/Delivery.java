@@ -481,7 +481,7 @@ final class Delivery extends KeptIntent {
   /** The service has said 202. A detached call keeps its request, since a failure may follow. */
   void accept() {
     if (stage == Stage.SENDING) {
-      outbox.listener().succeeded(intent.getService());
+      outbox.listener().succeeded(intent.getService(), 0);
     }
     leaveQueue();
     enter(Stage.ACCEPTED, 0);
@@ -497,6 +497,7 @@ final class Delivery extends KeptIntent {
    */
   @Nullable Intent close(Answer answer, long time) {
     var before = stage;
+    long tookMillis = sentAt == 0 ? 0 : Math.max(0, time - sentAt);
     boolean refused = answer.getKind() == Answer.Kind.FAILED;
     boolean lost = answer.getKind() == Answer.Kind.LOST;
     leaveQueue();
@@ -515,7 +516,7 @@ final class Delivery extends KeptIntent {
       enter(Stage.CLOSED, 0);
     }
     if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
-      outbox.listener().succeeded(intent.getService());
+      outbox.listener().succeeded(intent.getService(), tookMillis);
       if (isVote()) {
         outbox.listener().votedYes(intent.getService(), call);
       }
