@@ -9,7 +9,7 @@ import java.util.function.IntConsumer;
  *
  * @param input that of a workflow. A transaction's is not looked at, and may be left empty
  * @param flow the client's name for the line in which it waits, or empty
- * @param isRepeat whether the client says that an earlier try of this workflow had no answer
+ * @param isRepeat whether the client says that an earlier try had no answer
  * @param bytes what it is charged while it waits
  * @param retryAfter is told the seconds for which to stay away, just before a refusal
  */

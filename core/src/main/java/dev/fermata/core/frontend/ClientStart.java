@@ -46,6 +46,9 @@ public final class ClientStart implements Door.Visitor {
   private boolean keepsPlace;
   private boolean isLetIn;
 
+  /** The repeat of a transaction, while it is let in only to be parsed and looked up. */
+  private @Nullable Arrival unparsedRepeat;
+
   /** If it had to wait at the door, the request for the view that was made meanwhile. */
   private long viewRequest;
 
@@ -84,10 +87,13 @@ public final class ClientStart implements Door.Visitor {
   }
 
   void arrive(Arrival arrival) {
-    if (arrival.isRepeat() && window.isFull()) {
-      enterUnlessAccepted(arrival);
-    } else {
+    if (!arrival.isRepeat() || !window.isFull()) {
       enter(arrival);
+    } else if (arrival.type().equals(Program.TRANSACTION)) {
+      unparsedRepeat = arrival;
+      letIn();
+    } else {
+      enterUnlessAccepted(arrival, service.startOf(id, arrival.type(), arrival.input()));
     }
   }
 
@@ -95,8 +101,7 @@ public final class ClientStart implements Door.Visitor {
    * The repeat of an accepted start would otherwise be refused for as long as a flood lasts, while
    * its workflow has long ended. To look up every start that must wait would cost too much.
    */
-  private void enterUnlessAccepted(Arrival arrival) {
-    var start = service.startOf(id, arrival.type(), arrival.input());
+  private void enterUnlessAccepted(Arrival arrival, Start.Builder start) {
     Outcome<Status> isNew = new Outcome.Refused<>(Why.OVERLOADED, "It has not been accepted.");
     Consumer<Outcome<Status>> found =
         outcome -> {
@@ -106,8 +111,12 @@ public final class ClientStart implements Door.Visitor {
             then.accept(outcome);
           }
         };
-    var request = new ClientRequest<>(id, service.timings.timeoutMillis, router, loop, found);
-    endUnlessRepeat(request, start, isNew, request::done);
+    boolean isTransaction = arrival.type().equals(Program.TRANSACTION);
+    var timings = service.timings;
+    long millis = isTransaction ? timings.longTimeoutMillis : timings.timeoutMillis;
+    var request = new ClientRequest<>(id, millis, router, loop, found);
+    endUnlessRepeat(
+        request, start, isNew, isTransaction ? it -> awaitEnding(request, it) : request::done);
   }
 
   private void enter(Arrival arrival) {
@@ -209,6 +218,13 @@ public final class ClientStart implements Door.Visitor {
   /** Runs a transaction, and answers once it has ended. */
   public void transact(ClientService.CheckedTransaction checked) {
     var start = service.startOf(id, Program.TRANSACTION, checked.body().input());
+    var repeat = unparsedRepeat;
+    if (repeat != null) {
+      unparsedRepeat = null;
+      next = _ -> transact(checked);
+      enterUnlessAccepted(repeat, start);
+      return;
+    }
     keepPlace();
     var request = open(start, service.timings.longTimeoutMillis);
     if (checked.problem().isPresent()) {
@@ -233,7 +249,10 @@ public final class ClientStart implements Door.Visitor {
   }
 
   private void send(ClientRequest<Status> request, Start.Builder start, Consumer<Status> started) {
-    var asked = HomeRequest.newBuilder().setStart(start);
+    long waitsUntil = arrivedAtMillis + loop.timings().admission().doorWaitMillis;
+    long reservedMillis = loop.millis() + request.timeoutMillis() - waitsUntil;
+    var asked =
+        HomeRequest.newBuilder().setStart(start).setReservedMillis(Math.max(0, reservedMillis));
     if (needs != null) {
       asked.setNeeds(needs);
     }

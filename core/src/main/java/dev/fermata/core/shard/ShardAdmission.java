@@ -195,24 +195,46 @@ final class ShardAdmission implements Server {
     var tenant = tenantOf(start);
     var gate = homeLeader.startGates().of(request.getHome());
     Consumer<Response> advised = answer -> reply.accept(advising(tenant, gate, start, answer));
-    if (Flows.isLarge(start.getInput().size())) {
-      queueRefusable(tenant, Priority.START, Flows.LARGE, request, advised);
-    } else if (request.getTimeoutMillis() <= 0) {
-      queueRefusable(tenant, Priority.START, Flows.CLIENTS, request, advised);
-    } else {
+    if (request.getTimeoutMillis() <= 0) {
+      int flow = Flows.isLarge(start.getInput().size()) ? Flows.LARGE : Flows.CLIENTS;
+      queueRefusable(tenant, Priority.START, flow, request, advised);
+    } else if (!servesAsRepeat(start, advised)) {
+      Consumer<Response> unlessAcceptedSince =
+          answer -> {
+            if (!isRefusal(answer) || !servesAsRepeat(start, advised)) {
+              advised.accept(answer);
+            }
+          };
       tenant.submitStart(
-          gate,
+          Flows.isLarge(start.getInput().size()) ? null : gate,
           request.getTimeoutMillis(),
+          request.getHome().getReservedMillis(),
           request.getSerializedSize(),
-          permit -> serveIfThereIsRoom(Priority.START, request, permit, advised),
-          _ -> advised.accept(OVERLOADED));
+          permit -> serveIfThereIsRoom(Priority.START, request, permit, unlessAcceptedSince),
+          _ -> unlessAcceptedSince.accept(OVERLOADED));
     }
+  }
+
+  /**
+   * Answers a start whose workflow exists, and returns whether it does. That is no new work, so it
+   * passes no gate. A trigger's run goes through the log, which pins it.
+   */
+  private boolean servesAsRepeat(Start start, Consumer<Response> reply) {
+    if (closed || start.hasStarter() || !homeLeader.has(start.getWorkflow())) {
+      return false;
+    }
+    var lookUp = HomeRequest.newBuilder().setLookUp(start);
+    leader.serve(Request.newBuilder().setHome(lookUp).build(), reply);
+    return true;
+  }
+
+  private static boolean isRefusal(Response answer) {
+    return answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
   }
 
   /** Tells a start's {@link Door} if it should send fewer, and why. */
   private Response advising(Tenant tenant, Gate gate, Start start, Response answer) {
-    boolean refused = answer.getHome().getRefusal() == HomeResponse.Refusal.OVERLOADED;
-    boolean hasEnough = refused || tenant.hasEnoughStarts(gate);
+    boolean hasEnough = isRefusal(answer) || tenant.hasEnoughStarts(gate);
     var scarce = homeLeader.startGates().scarceShardsFor(start);
     if (!hasEnough && scarce.isEmpty()) {
       return answer;

@@ -177,6 +177,7 @@ class DoorTest {
                   gate,
                   10_000,
                   0,
+                  0,
                   permit -> loop.after(100, () -> answer.accept(permit)),
                   _ -> {
                     window.answered(true, "held");

@@ -82,7 +82,7 @@ final class BodyParser {
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
     var flow = flowOf(exchange);
-    boolean isRepeat = "true".equals(exchange.header(REPEAT));
+    boolean isRepeat = isRepeat(exchange);
     int bytes = 2 * exchange.body().size(); // The body, and the input that is parsed from it.
     parse(
         exchange,
@@ -106,6 +106,7 @@ final class BodyParser {
       Consumer<Outcome<Status>> answer,
       BiConsumer<Tenant.Admitted, T> then) {
     var flow = flowOf(exchange);
+    boolean isRepeat = isRepeat(exchange);
     var body = exchange.body();
     Consumer<Supplier<T>> admit =
         parsed ->
@@ -114,7 +115,7 @@ final class BodyParser {
                 null,
                 ByteString.EMPTY,
                 flow,
-                false,
+                isRepeat,
                 body.size(),
                 answer,
                 it -> then.accept(it, parsed.get()));
@@ -147,6 +148,10 @@ final class BodyParser {
             exchange::retryAfter,
             answer,
             admitted -> exchange.handle(body, _ -> then.accept(admitted)));
+  }
+
+  private static boolean isRepeat(Exchange exchange) {
+    return "true".equals(exchange.header(REPEAT));
   }
 
   private static String flowOf(Exchange exchange) {

@@ -31,10 +31,7 @@ paths:
       description: The same id with an equal JSON value is the same workflow. With another it is 409. Once the outcome is no longer kept, either is 410.
       parameters:
         - $ref: '#/components/parameters/Flow'
-        - name: Fermata-Repeat
-          in: header
-          description: Set it if an earlier try got no answer or a 5xx. An overloaded cluster then answers with the workflow's status if it has the workflow, and with 429 only if it does not.
-          schema: { type: boolean }
+        - $ref: '#/components/parameters/Repeat'
         - name: traceparent
           in: header
           description: W3C Trace Context, which is passed on to every outside call.
@@ -121,6 +118,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Id'
         - $ref: '#/components/parameters/Flow'
+        - $ref: '#/components/parameters/Repeat'
       requestBody:
         required: true
         content:
@@ -1345,6 +1343,11 @@ components:
       in: header
       description: Any name, such as that of an item or a customer. Under overload the flows take turns, so only those that ask for more than their share wait or get 429. Without it, a workflow's flow is the first key that it reads.
       schema: { type: string, maxLength: 256 }
+    Repeat:
+      name: Fermata-Repeat
+      in: header
+      description: Set it if an earlier try got no answer or a 5xx. An overloaded cluster then answers with the status if it has the workflow or the transaction, and with 429 only if it does not.
+      schema: { type: boolean }
     Labels:
       name: label
       in: query

@@ -387,6 +387,7 @@ public final class LaneScheduler {
       shares.noteBusy(
           (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());
       tenants.forEach(tenant -> tenant.queues.forEach(FairQueue::reconsider));
+      List.copyOf(tenants).forEach(tenant -> refuseLateStarts(tenant.queue(Priority.START), now));
     }
     while (inProgress.first != null && inProgress.first.sinceMillis + timings.permitMillis <= now) {
       lastLapseAt = now;
@@ -502,11 +503,24 @@ public final class LaneScheduler {
         && (priority.isAcceptedWork() || now - task.sinceMillis <= priority.maxWaitMillis)) {
       return false;
     }
-    var cause = expired ? Cause.DEADLINE : Cause.QUEUE_DELAY;
+    refuse(task, expired && priority != Priority.START ? Cause.DEADLINE : Cause.QUEUE_DELAY);
+    return true;
+  }
+
+  /** Starts have waited at their doors for different times, so any of them may be due first. */
+  private void refuseLateStarts(FairQueue starts, long now) {
+    starts.refusable.dueBy(now).forEach(task -> refuse(task, Cause.QUEUE_DELAY));
+  }
+
+  private void refuse(Task task, Cause cause) {
+    var queue = task.flow.queue;
     queue.remove(task);
     queue.tenant.served();
-    refusals.count(priority, cause);
-    Objects.requireNonNull(task.refused).accept(cause);
-    return true;
+    refusals.count(queue.priority, cause);
+    try {
+      Objects.requireNonNull(task.refused).accept(cause);
+    } catch (DamagedStoreException damage) {
+      damage.stopMachine();
+    }
   }
 }

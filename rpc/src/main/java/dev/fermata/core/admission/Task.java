@@ -1,5 +1,7 @@
 package dev.fermata.core.admission;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,16 @@ final class Task implements Permit {
       task.before = task.after = null;
       size--;
       return true;
+    }
+
+    List<Task> dueBy(long millis) {
+      var due = new ArrayList<Task>();
+      for (var task = first; task != null; task = task.after) {
+        if (task.deadlineMillis <= millis) {
+          due.add(task);
+        }
+      }
+      return due;
     }
 
     boolean hasTaskFromBefore(long millis) {

@@ -72,24 +72,34 @@ public final class Tenant {
       int bytes,
       Consumer<Permit> work,
       Consumer<Cause> refused) {
-    // Large requests leave half of the queue to the small ones.
-    long maxBytes =
-        flow == Flows.LARGE ? lane.budgets().queueBytes() / 2 : lane.budgets().queueBytes();
     if (timeoutMillis <= 0) {
       submit(priority, flow, bytes, work);
-    } else if (!refusesAsFull(priority, maxBytes, refused)) {
+    } else if (!refusesAsFull(priority, flow == Flows.LARGE, refused)) {
       long now = loop.millis();
       add(new Task(queue(priority).flow(flow), bytes, now, now + timeoutMillis, work, refused));
     }
   }
 
-  /** Queues a client's small start in the same way. The starts of each gate are one flow. */
+  /**
+   * Queues a client's start in the same way. The starts of each gate are one flow.
+   *
+   * @param gate null for a large start, which waits with the other large requests
+   * @param reservedMillis the end of its timeout, in which it waits no longer. One that comes so
+   *     late still gets in if there is hardly a queue
+   */
   public void submitStart(
-      Gate gate, long timeoutMillis, int bytes, Consumer<Permit> work, Consumer<Cause> refused) {
-    if (!refusesAsFull(Priority.START, lane.budgets().queueBytes(), refused)) {
+      @Nullable Gate gate,
+      long timeoutMillis,
+      long reservedMillis,
+      int bytes,
+      Consumer<Permit> work,
+      Consumer<Cause> refused) {
+    if (!refusesAsFull(Priority.START, gate == null, refused)) {
       long now = loop.millis();
-      var flow = queue(Priority.START).flow(gate);
-      add(new Task(flow, bytes, now, now + timeoutMillis, work, refused));
+      long waitMillis = Math.max(timeoutMillis - reservedMillis, lane.timings.startQueueMillis);
+      var queue = queue(Priority.START);
+      var flow = gate == null ? queue.flow(Flows.LARGE) : queue.flow(gate);
+      add(new Task(flow, bytes, now, now + Math.min(timeoutMillis, waitMillis), work, refused));
     }
   }
 
@@ -118,7 +128,9 @@ public final class Tenant {
     return queue(Priority.START).oldestIn(gate) != null;
   }
 
-  private boolean refusesAsFull(Priority priority, long maxBytes, Consumer<Cause> refused) {
+  private boolean refusesAsFull(Priority priority, boolean isLarge, Consumer<Cause> refused) {
+    // Large requests leave half of the queue to the small ones.
+    long maxBytes = lane.budgets().queueBytes() / (isLarge ? 2 : 1);
     if (queue(priority).refusableBytes() < maxBytes) {
       return false;
     }

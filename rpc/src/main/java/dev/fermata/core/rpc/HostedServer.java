@@ -41,19 +41,21 @@ final class HostedServer {
     private final long id;
     private final boolean batched;
     private final int delayMillis;
+    private int copies;
 
     Sender(String node, Packet request) {
       this.node = node;
       this.lane = request.getReplyLane();
       this.id = request.getId();
       this.batched = request.getBatched();
+      this.copies = request.getCopies();
       this.delayMillis =
           Math.clamp(request.getDelayMillis(), 0, RpcTimings.MAX_ADVISED_DELAY_MILLIS);
     }
 
     @Override
     public void answer(Response response) {
-      var body = Packet.newBuilder().setResponse(response).setBatched(batched);
+      var body = Packet.newBuilder().setResponse(response).setBatched(batched).setCopies(copies);
       send(body.setDelayMillis(delayMillis).setAdvisedDelayMillis(advisedDelayMillis));
     }
 
@@ -111,7 +113,8 @@ final class HostedServer {
   }
 
   /**
-   * Serves a request. Drops a retry of one that is still open, so that slowness does not add load.
+   * Serves a request. A copy of one that is still open shares its answer, so that slowness does not
+   * add load.
    */
   void serve(String node, Packet packet) {
     serve(new Sender(node, packet), packet.getRequest());
@@ -119,10 +122,13 @@ final class HostedServer {
 
   void serve(Asker asker, Request request) {
     var reply = new Open(asker, request.getSpace().hasPrepare());
-    if (open.putIfAbsent(asker, reply) == null) {
+    var earlier = open.putIfAbsent(asker, reply);
+    if (earlier == null) {
       served++;
       reply.load = hotChannels.begin(request.getSpace());
       server.serve(request, reply);
+    } else if (earlier.asker instanceof Sender first && asker instanceof Sender copy) {
+      first.copies |= copy.copies;
     }
   }
 

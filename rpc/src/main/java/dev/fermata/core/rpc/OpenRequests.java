@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * answered or cancelled.
  *
  * <p>Invariants: each such request is with the {@link Combiner}, out at one node, or stranded until
- * its group has a known leader. Its callback runs at most once. One that is sent again though an
- * earlier try may have arrived is marked as uncertain.
+ * its group has a known leader. Its callback runs at most once. It is uncertain unless every copy
+ * that may have arrived has been answered.
  */
 final class OpenRequests {
   /** The slowest link allowed for, before a large request is sent again. */
@@ -247,6 +247,7 @@ final class OpenRequests {
       startTimeout(ask);
     }
     var packet = Packet.newBuilder().setGroup(ask.group).setId(ask.id).setReplyLane(lane);
+    packet.setCopies(ask.newCopy());
     // A settle may wait for a batch, since its commit has been acknowledged already.
     var space = ask.request.getSpace();
     packet.setBatched(space.hasSettle() && !space.getSettle().getUrgent());
@@ -288,7 +289,7 @@ final class OpenRequests {
 
   void onResponse(String node, Packet packet) {
     var ask = asking.get(packet.getId());
-    if (ask == null) {
+    if (ask == null || !ask.isEndedBy(packet)) {
       return;
     }
     cancel(ask);
@@ -326,6 +327,7 @@ final class OpenRequests {
     if (key == null) {
       return false;
     }
+    ask.uncertain = ask.isUncertain();
     int group = Groups.ofShard(shardMap().shardOf(key));
     asking.put(ask.id, ask);
     if (group == ask.group) {
@@ -348,7 +350,9 @@ final class OpenRequests {
   }
 
   private void follow(PendingRequest ask, String node, Redirect redirect) {
-    ask.uncertain |= redirect.getDeposed();
+    // A redirect names no copy, so it answers one only if there was no other.
+    ask.uncertain |= redirect.getDeposed() || ask.timeouts > 0;
+    ask.unanswered = 0;
     var leader = redirect.getLeader();
     if (leader.isEmpty() || leader.equals(node) || ++ask.redirects > PROMPT_REDIRECTS) {
       strand(ask);
@@ -431,7 +435,6 @@ final class OpenRequests {
     }
     mayHaveLostResponses.clear();
     for (var ask : overdue) {
-      ask.uncertain = true;
       ask.timeouts++;
       recall(ask);
       dispatch(ask);

@@ -2,6 +2,8 @@ package dev.fermata.core.rpc;
 
 import dev.fermata.core.port.DamagedStoreException;
 import dev.fermata.core.port.Network;
+import dev.fermata.core.schema.HomeResponse;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Request;
 import dev.fermata.core.schema.Response;
 import java.util.function.Consumer;
@@ -29,6 +31,10 @@ public final class PendingRequest {
   int redirects;
   int timeouts;
   boolean uncertain;
+
+  /** The copies that were sent and that no response has answered, as in {@code Packet.copies}. */
+  int unanswered;
+
   boolean cancelled;
 
   PendingRequest(
@@ -85,6 +91,31 @@ public final class PendingRequest {
    * happened.
    */
   public boolean isUncertain() {
-    return uncertain;
+    return uncertain || unanswered != 0;
+  }
+
+  /** Notes that a copy leaves, and returns its bit. Only a request with a timeout is refused. */
+  int newCopy() {
+    if (request.getTimeoutMillis() == 0) {
+      return 0;
+    }
+    uncertain |= timeouts >= Integer.SIZE;
+    unanswered |= 1 << timeouts;
+    return 1 << timeouts;
+  }
+
+  /**
+   * Notes which copies a response answers, and returns whether it ends the request. A refusal for
+   * overload does not if it has crossed a later copy, whose own response will tell what happened.
+   */
+  boolean isEndedBy(Packet packet) {
+    // A node of the release before names no copies, which is enough if there was only one.
+    int copies = packet.getCopies() == 0 && timeouts == 0 ? 1 : packet.getCopies();
+    unanswered &= ~copies;
+    return packet.getResponse().getHome().getRefusal() != HomeResponse.Refusal.OVERLOADED
+        || uncertain
+        || unanswered == 0
+        || copies == 0
+        || Integer.numberOfTrailingZeros(unanswered) < Integer.numberOfTrailingZeros(copies);
   }
 }

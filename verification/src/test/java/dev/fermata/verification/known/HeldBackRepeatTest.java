@@ -25,7 +25,6 @@ class HeldBackRepeatTest {
   }
 
   @Test
-  @KnownBug(number = 3654, failsWith = "OVERLOADED.*wait for the rate or the limit of 'bank'")
   void alsoWhileNewStartsOfItsTypeAreHeldBack() {
     surge.offer(200, 2_000, "audit", Surge.order(3_600));
     surge.offer(1, 1_000, "check", Surge.order(60));

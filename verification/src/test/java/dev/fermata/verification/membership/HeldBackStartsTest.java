@@ -7,13 +7,15 @@ import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.port.CallTransport;
 import dev.fermata.core.program.ServiceSettings;
 import dev.fermata.core.rpc.Outcome;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.service.ServiceLimits;
 import dev.fermata.core.workflow.Program;
-import dev.fermata.verification.known.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +25,7 @@ class HeldBackStartsTest {
 
   private final Fleet fleet = Fleet.founded(1, 3, 1, 3);
   private final String home = fleet.overview().shards().getFirst().leader();
+  private final String other = home.equals("n1") ? "n2" : "n1";
 
   @BeforeEach
   void queueManyCalls() {
@@ -45,11 +48,44 @@ class HeldBackStartsTest {
   }
 
   @Test
-  @KnownBug(number = 3655, failsWith = "Unknown.*wait for the rate or the limit of 'bank'")
   void alsoIfItCameToAnotherNodeThanItsHome() {
-    var other = home.equals("n1") ? "n2" : "n1";
-
     assertThat(start(other, "second", "asks")).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void noneWaitsForLongerThanFiveSecondsOrIsLeftInDoubt() {
+    fleet.extraDelayMillis.put(home, 20L);
+    var clients = fleet.node(other).lane(0).clientService();
+    var outcomes = new ArrayList<Outcome<Status>>();
+    var waits = new ArrayList<Long>();
+    for (int i = 0; i < 1_000; i++) {
+      long began = fleet.scheduler.millis();
+      Consumer<Outcome<Status>> then = _ -> waits.add(fleet.scheduler.millis() - began);
+      clients.start("s" + i, "asks", EMPTY, "", then.andThen(outcomes::add));
+      fleet.scheduler.runFor(23);
+    }
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(outcomes).hasSize(1_000).noneMatch(it -> it instanceof Outcome.Unknown);
+    assertThat(waits).allMatch(millis -> millis < 5_250);
+  }
+
+  @Test
+  void aRefusalProvesNothingIfACopyOfTheStartIsUnaccountedFor() {
+    var copies = new ArrayList<Packet>();
+    fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().getHome().hasStart() && copies.isEmpty() && copies.add(packet);
+
+    assertThat(start(other, "second", "asks")).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void theRepeatOfAnAcceptedStartPassesTheGateEvenWithoutAMark() {
+    long began = fleet.scheduler.millis();
+
+    assertThat(start(other, "first", "asks")).isInstanceOf(Outcome.Done.class);
+    assertThat(fleet.scheduler.millis() - began).isLessThan(100);
   }
 
   private Outcome<Status> start(String node, String id, String type) {

@@ -11,12 +11,14 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.tuple.Json;
+import dev.fermata.core.tuple.Namespace;
 import dev.fermata.core.workflow.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Clusters whose tasks each take the same virtual time, under less and more than they can take. */
@@ -69,6 +71,24 @@ class OverloadTest {
 
     assertThat(same).allMatch(it -> it instanceof Outcome.Done);
     assertThat(changed).noneMatch(it -> it instanceof Outcome.Done);
+  }
+
+  @Test
+  void norOfAnAcceptedTransaction() {
+    var trade = new Trade(0, 1, 0);
+    var outcomes = new ArrayList<Outcome<Status>>();
+    IntStream.range(0, 30).forEach(i -> trade.transact("t" + i, false, outcomes::add));
+    trade.fleet.scheduler.runFor(2_000);
+    for (int i = 30; i < 40_000; i++) {
+      var id = "t" + i;
+      trade.fleet.scheduler.after(i / 4, () -> trade.transact(id, false, _ -> {}));
+    }
+    trade.fleet.scheduler.runFor(7_000);
+    IntStream.range(0, 30).forEach(i -> trade.transact("t" + i, true, outcomes::add));
+    trade.fleet.awaitThat("all are answered", () -> outcomes.size() == 60);
+
+    assertThat(outcomes)
+        .allMatch(it -> it instanceof Outcome.Done<Status>(var status) && status.hasEnding());
   }
 
   @Test
@@ -158,6 +178,15 @@ class OverloadTest {
     void repeat(String id, ByteString input, Consumer<Outcome<Status>> then) {
       var arrival = new Arrival(id, "order", input, "", true, input.size(), _ -> {});
       visit(clients -> clients.admit(arrival, then, it -> it.start("order", input, "")));
+    }
+
+    void transact(String id, boolean isRepeat, Consumer<Outcome<Status>> then) {
+      var put = "{\"put\":[{\"channel\":\"notes\",\"key\":\"%s\",\"tuple\":{}}]}".formatted(id);
+      var body = new ClientService.TransactionBody(ByteString.copyFromUtf8(put), List.of());
+      var checked = ClientService.checkTransaction(Namespace.DEFAULT, body);
+      var arrival =
+          new Arrival(id, Program.TRANSACTION, ByteString.EMPTY, "", isRepeat, 100, _ -> {});
+      visit(clients -> clients.admit(arrival, then, it -> it.transact(checked)));
     }
 
     void slowDown(long microsPerTask) {

@@ -44,7 +44,7 @@ public final class AdmissionTimings extends TimingGroup {
   /** A resume that has waited for this long goes out of turn, before it holds back new work. */
   public final long overdueMillis = backlogMillis / 2;
 
-  /** How long a start waits at the door. The other half of its timeout is for its home. */
+  /** How long a start waits for its turn, at the door and at its home together. */
   public final long doorWaitMillis = vary(5_000);
 
   /** The same once its home is known to be flooded. It outlasts a failover. */

@@ -332,6 +332,10 @@ public final class HomeLeader implements Home.Listener {
         : Flows.of(id, workflow == null ? Flows.NONE : workflow.flow());
   }
 
+  public boolean has(String workflow) {
+    return home.workflows.find(workflow) != null;
+  }
+
   /** See {@link LaneScheduler#sleepers}. One that is not in memory is taken for one. */
   public boolean isSleeper(String id) {
     var workflow = home.workflows.findInMemory(id);
