@@ -26,6 +26,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
   private final Proposals<C, R> proposals = new Proposals<>();
   private boolean sendScheduled;
   private boolean awaitingGap;
+  private boolean betweenSlices;
   private long appendedAtMillis;
 
   /** Roughly the minimum of recent commit times, so that one stall does not space entries out. */
@@ -88,12 +89,23 @@ final class ProposalBatcher<C extends MessageLite, R> {
    * Confirms reads and schedules the next batch. Call it once all committed entries are applied.
    */
   void afterApply() {
-    leadership.readIndexQueue.release();
+    releaseReads();
     if (((proposals.hasWaiting() || leadership.membershipChanger.isHandingOver())
             && isAllCommitted())
         || (proposals.hasWaiting() && mayPipeline())
         || leadership.readIndexQueue.isPingDue(proposals.hasWaiting())) {
       sendSoon();
+    }
+  }
+
+  private void releaseReads() {
+    if (!betweenSlices && leadership.readIndexQueue.release()) {
+      betweenSlices = true;
+      guard.host.loop.soon(
+          () -> {
+            betweenSlices = false;
+            sendSoon();
+          });
     }
   }
 
@@ -122,7 +134,7 @@ final class ProposalBatcher<C extends MessageLite, R> {
     } else if (proposals.hasWaiting() && mayPipeline()) {
       pipeline();
     }
-    leadership.readIndexQueue.release();
+    releaseReads();
     leadership.readIndexQueue.ask(proposals.hasWaiting());
   }
 

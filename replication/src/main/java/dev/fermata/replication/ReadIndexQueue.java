@@ -15,6 +15,9 @@ final class ReadIndexQueue {
   /** Waits for answers to anything later than {@code round}. */
   private record Waiter(long round, Runnable confirmed) {}
 
+  /** One task runs at most so many waiters, since each may read the store. */
+  static final int SLICE = 32;
+
   private final Guard guard;
   private final Leadership leadership;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -31,15 +34,23 @@ final class ReadIndexQueue {
     waiters.add(new Waiter(guard.envelopes.round(), confirmed));
   }
 
-  /** Runs the waiters that are confirmed. Waiters that they add are left for the next call. */
-  void release() {
+  /**
+   * Runs a slice of the waiters that are confirmed. Waiters that they add are left for the next
+   * call.
+   *
+   * @return whether the slice was full, so that confirmed waiters may be left
+   */
+  boolean release() {
     if (waiters.isEmpty()) {
-      return;
+      return false;
     }
     long confirmed = confirmedRound();
-    for (int n = waiters.size(); n > 0 && waiters.element().round < confirmed; n--) {
+    int most = Math.min(waiters.size(), SLICE);
+    int released = 0;
+    for (; released < most && waiters.element().round < confirmed; released++) {
       waiters.remove().confirmed.run();
     }
+    return released == SLICE;
   }
 
   /** Whether some waiter needs another ping, and fewer than two are in flight. */

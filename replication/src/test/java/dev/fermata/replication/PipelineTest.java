@@ -6,8 +6,11 @@ import dev.fermata.replication.host.Settings;
 import dev.fermata.replication.memory.MemoryDisk;
 import dev.fermata.replication.schema.Envelope;
 import dev.fermata.replication.store.StateStore;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +68,26 @@ class PipelineTest {
     run.runFor(10);
 
     assertThat(confirmed).isTrue();
+  }
+
+  @Test
+  void theReadsOfOneConfirmationAreAnsweredInOrderAndInSlices() {
+    var run = new Run(4, 0);
+    var leader = run.server("A");
+    var answered = new ArrayList<Integer>();
+    var readsByTask = new HashMap<Long, Integer>();
+    var reads = IntStream.range(0, 1_000).boxed().toList();
+    for (int read : reads) {
+      leader.hashMachine.log.confirm(
+          () -> {
+            answered.add(read);
+            readsByTask.merge(leader.loop.currentTask(), 1, Integer::sum);
+          });
+    }
+    run.runFor(10);
+
+    assertThat(answered).isEqualTo(reads);
+    assertThat(readsByTask.values()).allMatch(count -> count <= ReadIndexQueue.SLICE);
   }
 
   @Test
