@@ -2,18 +2,23 @@ package dev.fermata.verification.simulation;
 
 import dev.fermata.verification.simulation.faults.Fault;
 import dev.fermata.verification.simulation.world.CoveragePoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Many seeds, on many cores, and their totals. */
 public final class SeedRunner {
+  /** A usual seed takes a few seconds, and one with a crowd up to a minute in a new JVM. */
+  private static final Duration MAX_CPU_OF_A_SEED = Duration.ofMinutes(5);
+
   private final List<Report> failed = new ArrayList<>();
   private final Map<Fault, Long> hits = new EnumMap<>(Fault.class);
   private final Map<CoveragePoint, Long> paths = new EnumMap<>(CoveragePoint.class);
@@ -30,18 +35,22 @@ public final class SeedRunner {
   public static SeedRunner run(
       long first, long count, int threads, int maxFailures, Consumer<Report> onFailure) {
     var seedRunner = new SeedRunner(onFailure);
+    var watch = new SeedWatch(MAX_CPU_OF_A_SEED);
     var next = new AtomicLong(first);
     Runnable work =
         () -> {
           for (long seed = next.getAndIncrement();
               seed < first + count && seedRunner.failed().size() < maxFailures;
               seed = next.getAndIncrement()) {
-            seedRunner.add(Simulation.run(seed));
+            seedRunner.add(watch.run(seed, Simulation::run));
           }
         };
-    try (var pool = Executors.newFixedThreadPool(threads)) {
-      var tasks = Stream.generate(() -> CompletableFuture.runAsync(work, pool)).limit(threads);
-      tasks.toList().forEach(CompletableFuture::join);
+    // Nothing can stop a thread that spins, so it must not keep the JVM alive.
+    Executor ownThread = task -> Thread.ofPlatform().daemon().start(task);
+    var tasks = Stream.generate(() -> CompletableFuture.runAsync(work, ownThread)).limit(threads);
+    var all = CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new));
+    while (!all.thenApply(_ -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+      watch.check();
     }
     return seedRunner;
   }
