@@ -18,6 +18,10 @@ import org.junit.platform.launcher.core.LauncherFactory;
 
 /** The JVM of one job. Its arguments are the file for the results, and the classes to run. */
 public final class Fork implements TestExecutionListener {
+  /** For a planted bug, which is caught as soon as one test fails. */
+  private static final boolean STOPS_AT_FIRST_FAILURE =
+      Boolean.getBoolean("fermata.stopAtFirstFailure");
+
   private final PrintStream results;
   private final String className;
 
@@ -56,7 +60,12 @@ public final class Fork implements TestExecutionListener {
   public void executionFinished(TestIdentifier test, TestExecutionResult result) {
     var thrown = result.getThrowable();
     switch (result.getStatus()) {
-      case FAILED -> write(Kind.FAILED, nameOf(test), thrown.map(Fork::traceOf).orElse(""));
+      case FAILED -> {
+        write(Kind.FAILED, nameOf(test), thrown.map(Fork::traceOf).orElse(""));
+        if (STOPS_AT_FIRST_FAILURE) {
+          System.exit(0);
+        }
+      }
       case ABORTED ->
           write(Kind.SKIPPED, nameOf(test), thrown.map(Throwable::getMessage).orElse(""));
       case SUCCESSFUL -> {

@@ -24,8 +24,11 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** It runs on one thread for a quarter of an hour, so it starts with the first classes. */
   private static final Needs ONE_LONG_THREAD = new Needs(1, 5, false);
 
-  /** It pins three clusters to the machine's first cores, on which nothing else may run. */
-  private static final Needs OWN_CORES = new Needs(9, 0, false);
+  /** It pins four clusters to the machine's first cores, on which nothing else may run. */
+  private static final Needs OWN_CORES = new Needs(12, 0, false);
+
+  /** It runs seeds and tests in virtual time, three at a time. */
+  private static final Needs PLANTER = new Needs(3, 10, false);
 
   private static final Set<String> IN_REAL_TIME =
       Set.of("http", "node", "client", "cli", "spring-boot-starter", "examples/tidewell-stubs");
@@ -43,7 +46,7 @@ record Needs(int cores, int niceness, boolean downloads) {
           "testkit/RandomListenersTest",
           ONE_LONG_THREAD,
           "verification/PlantedBugsIT",
-          new Needs(3, 10, false),
+          PLANTER,
           "verification/SimulationTest",
           SPARE_TIME);
 
@@ -59,6 +62,11 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** Whether it is content with any one core, however slow. */
   boolean isInVirtualTime() {
     return equals(VIRTUAL_TIME);
+  }
+
+  /** Whether it never asks how many cores there are, and so may be kept off some of them. */
+  boolean mayBePinned() {
+    return equals(VIRTUAL_TIME) || equals(ONE_LONG_THREAD) || equals(PLANTER);
   }
 
   /** Whether other classes with these needs may run before and after it in its JVM. */
