@@ -21,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  * gives one up, however slowly it comes and however short memory is.
  *
  * <ol>
- *   <li>A call leaves only if the disk has room for what its service may send unasked.
+ *   <li>A call leaves only if the disk has room for what its service may send unasked. Until then
+ *       it waits in a {@link RoomQueue}.
  *   <li>An answer is read as fast as it comes: onto the heap while the budget has room, and
  *       otherwise into the {@link Spool}.
  *   <li>One that grows beyond {@link #UNASKED_BYTES} is promised the disk space of the largest
- *       possible. If the spool's allowance is all promised, it waits in its service's socket. Each
+ *       possible. If the node's allowance is all promised, it waits in its service's socket. Each
  *       service may always have one, so that another's stalled answers cannot hold it up.
  *   <li>A whole answer stays where it is until there is room for it on the way to the log.
  * </ol>
@@ -51,7 +52,7 @@ final class AnswerGate {
   private static final int LARGE_ANSWERS_DIVISOR = 2;
 
   /** Other lanes, the homes and the disk give room back without telling. */
-  private static final long POLL_MILLIS = 5;
+  static final long POLL_MILLIS = 5;
 
   /** The bytes of one answer. It must be {@linkplain #release released}. */
   final class Buffer {
@@ -60,7 +61,7 @@ final class AnswerGate {
     private Spool.@Nullable Entry onDisk;
     private int size;
     private int chargedBytes;
-    private @Nullable Reservations reserved;
+    private @Nullable Object reservedFor;
     private boolean asked;
     private boolean promised;
 
@@ -72,20 +73,10 @@ final class AnswerGate {
       return size;
     }
 
-    /**
-     * A service takes no more room than it leaves, so one that hangs cannot starve the others. Each
-     * may always have one call.
-     */
-    boolean reserve() {
-      var own = reservations.computeIfAbsent(service, _ -> new Reservations());
-      if (own.count > 0
-          && (long) (own.count + allReservations) * RESERVED_BYTES >= reservableBytes()) {
-        return false;
-      }
-      reserved = own;
-      own.count++;
-      allReservations++;
-      return true;
+    /** See {@link AnswerRoom#reserve}. */
+    boolean reserve(Object claimant) {
+      reservedFor = room.reserve(claimant, RESERVED_BYTES, reservableBytes()) ? claimant : null;
+      return reservedFor != null;
     }
 
     void append(ByteString more) throws IOException {
@@ -123,7 +114,7 @@ final class AnswerGate {
       asked = true;
       var queue = services.computeIfAbsent(service, _ -> new Service());
       queue.waiting.put(this, readOn);
-      promise(queue, spool.allowanceBytes());
+      promise(queue, room.allowanceBytes());
       pollIfAnyWaits();
     }
 
@@ -146,12 +137,9 @@ final class AnswerGate {
 
     /** Gives back all that it holds, and ends its waits with no callback. */
     void release() {
-      if (reserved != null) {
-        if (--reserved.count == 0) {
-          reservations.remove(service);
-        }
-        reserved = null;
-        allReservations--;
+      if (reservedFor != null) {
+        room.release(reservedFor, RESERVED_BYTES);
+        reservedFor = null;
       }
       if (size <= UNCHARGED_BYTES) {
         return;
@@ -165,7 +153,7 @@ final class AnswerGate {
       }
       if (promised) {
         promised = false;
-        promisedBytes -= PendingCall.MAX_ANSWER_BYTES;
+        room.addPromised(-PendingCall.MAX_ANSWER_BYTES);
         services.computeIfPresent(service, (_, queue) -> queue.withOnePromiseLess());
       }
       leaveService();
@@ -177,11 +165,6 @@ final class AnswerGate {
         services.remove(service);
       }
     }
-  }
-
-  /** How many calls to one service have room on the disk. */
-  private static final class Reservations {
-    int count;
   }
 
   /** The large answers of one service. */
@@ -199,21 +182,19 @@ final class AnswerGate {
     }
   }
 
+  final Spool spool;
   final ArrivedAnswers arrived;
   final ArrivedAnswers.Holder holder;
   private final LaneLoop loop;
   private final MemoryBudget budget;
-  private final Spool spool;
+  private final AnswerRoom room;
   private final MemoryBudget.Account arriving;
   private final MemoryBudget.Account passing;
   private final Map<String, Service> services = new HashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeSmall = new LinkedHashMap<>();
   private final SequencedMap<Buffer, Runnable> wholeLarge = new LinkedHashMap<>();
-  private final Map<String, Reservations> reservations = new HashMap<>();
-  private int allReservations;
   private long reservableBytes;
   private long measureAtMillis = Long.MIN_VALUE;
-  private long promisedBytes;
   private boolean pollIsDue;
 
   AnswerGate(LaneLoop loop, MemoryBudget budget, Spool spool, ArrivedAnswers arrived) {
@@ -222,6 +203,7 @@ final class AnswerGate {
     this.loop = loop;
     this.budget = budget;
     this.spool = spool;
+    this.room = spool.room;
     this.arriving = budget.open(ARRIVING_ANSWERS);
     this.passing = budget.open(UNLOGGED_ANSWERS);
   }
@@ -233,7 +215,7 @@ final class AnswerGate {
   private long reservableBytes() {
     if (loop.millis() >= measureAtMillis) {
       measureAtMillis = loop.millis() + MILLIS_BETWEEN_MEASUREMENTS;
-      reservableBytes = spool.reservableBytes();
+      reservableBytes = room.reservableBytes();
     }
     return reservableBytes;
   }
@@ -241,11 +223,11 @@ final class AnswerGate {
   private void promise(Service service, long allowanceBytes) {
     while (!service.waiting.isEmpty()
         && (service.promises == 0
-            || promisedBytes + PendingCall.MAX_ANSWER_BYTES <= allowanceBytes)) {
+            || room.promisedBytes() + PendingCall.MAX_ANSWER_BYTES <= allowanceBytes)) {
       var next = service.waiting.pollFirstEntry();
       next.getKey().promised = true;
       service.promises++;
-      promisedBytes += PendingCall.MAX_ANSWER_BYTES;
+      room.addPromised(PendingCall.MAX_ANSWER_BYTES);
       next.getValue().run();
     }
   }
@@ -281,7 +263,7 @@ final class AnswerGate {
   private void poll() {
     pollIsDue = false;
     passWholeAnswers();
-    long allowanceBytes = spool.allowanceBytes();
+    long allowanceBytes = room.allowanceBytes();
     List.copyOf(services.values()).forEach(service -> promise(service, allowanceBytes));
     pollIfAnyWaits();
   }

@@ -1,5 +1,6 @@
 package dev.fermata.node.calls;
 
+import dev.fermata.core.port.CallTransport;
 import dev.fermata.node.loop.LaneLoop;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -9,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * One lane's connections to one address. The most recently used connection is used next, so that
@@ -24,8 +25,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   private final Endpoint endpoint;
   private final Connector connector;
   private final LaneLoop loop;
-  private final IntSupplier spareSockets;
+  private final SocketBudget socketBudget;
   private final StreamLimit streamLimit;
+  private final RoomQueue withoutRoom;
   private final Deque<PendingCall> waiting = new ArrayDeque<>();
 
   /** Repeated calls. They are sent first, since behind a long queue they would always go stale. */
@@ -62,7 +64,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       Endpoint endpoint,
       Connector connector,
       LaneLoop loop,
-      IntSupplier spareSockets,
+      SocketBudget socketBudget,
       StreamLimit streamLimit) {
     this.streamLimit = streamLimit;
     this.endpoint = endpoint;
@@ -70,7 +72,8 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
         endpoint.origin().multiplexed() && !(endpoint.exclusive() && endpoint.origin().secure());
     this.connector = connector;
     this.loop = loop;
-    this.spareSockets = spareSockets;
+    this.socketBudget = socketBudget;
+    this.withoutRoom = new RoomQueue(loop, this::awaitConnection);
   }
 
   int sockets() {
@@ -82,14 +85,15 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   }
 
   void send(PendingCall pendingCall) {
-    if (backlog() >= MAX_WAITING) {
-      pendingCall.fail("too many calls wait for a connection to " + endpoint.origin().host());
-      return;
+    if (backlog() + withoutRoom.size() < MAX_WAITING) {
+      withoutRoom.add(pendingCall);
+    } else {
+      // Its home offers a stale call again at once, so without a pause it would spin.
+      loop.after(CallTransport.FRESH_MILLIS, pendingCall::failAsStale);
     }
-    if (!pendingCall.reserveRoom()) {
-      pendingCall.fail("the node's disk has no room for another answer");
-      return;
-    }
+  }
+
+  private void awaitConnection(PendingCall pendingCall) {
     (pendingCall.repeat != null ? repeats : waiting).add(pendingCall);
     dispatchSoon();
   }
@@ -108,9 +112,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
     int connecting = dialling + unready.size() + ungreeted.size();
     int wanted = Math.min(backlog() + (needsSuccessor ? 1 : 0), mayConnectAtOnce()) - connecting;
     needsSuccessor = false;
-    // A pool takes no more sockets than remain free, so a service that hangs cannot starve others.
-    for (; wanted > 0 && sockets() < spareSockets.getAsInt(); wanted--) {
+    for (; wanted > 0 && socketBudget.hasOneFor(this); wanted--) {
       dialling++;
+      socketBudget.take();
       connector.dial(endpoint, this);
     }
   }
@@ -207,6 +211,7 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
   @Override
   public void refused(String why) {
     dialling--;
+    socketBudget.giveBack();
     takesEarlyRequests = false;
     failOne(why);
   }
@@ -242,7 +247,9 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   @Override
   public void closed(ServiceConnection connection, String why) {
-    connections.remove(connection);
+    if (connections.remove(connection)) {
+      socketBudget.giveBack();
+    }
     withRoom.remove(connection);
     takesEarlyRequests &= !ungreeted.remove(connection);
     if (unready.remove(connection)) {
@@ -264,8 +271,13 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
 
   /** Fails overdue calls and closes idle connections. Returns true if the pool is now empty. */
   boolean sweep(long now) {
-    waiting.removeIf(pendingCall -> pendingCall.expire(now));
-    repeats.removeIf(pendingCall -> pendingCall.expire(now));
+    // While a connection is being made, it is the service that keeps the calls waiting.
+    boolean lacksSockets = dialling == 0 && unready.isEmpty() && !socketBudget.hasOneFor(this);
+    Predicate<PendingCall> expires =
+        call -> lacksSockets ? call.expireForShortage(now) : call.expire(now);
+    waiting.removeIf(expires);
+    repeats.removeIf(expires);
+    withoutRoom.expire(now);
     for (var connection : List.copyOf(connections)) {
       connection.expire(now);
       connection.retireIfOld(now);
@@ -274,6 +286,6 @@ final class ConnectionPool implements Connector.Listener, ServiceConnection.Owne
       }
     }
     dispatchSoon();
-    return sockets() == 0 && backlog() == 0;
+    return sockets() == 0 && backlog() == 0 && withoutRoom.size() == 0;
   }
 }

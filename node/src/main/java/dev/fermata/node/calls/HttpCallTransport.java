@@ -54,7 +54,7 @@ public final class HttpCallTransport implements CallTransport {
   private final Supplier<ServiceCredentials> latest;
   private ServiceCredentials credentials;
   private final Proxies proxies;
-  private final int maxSockets;
+  private final SocketBudget sockets;
   private final AnswerGate gate;
   private final Map<Service, Route> routes = new HashMap<>();
   private final Map<Owner, ConnectionPool> pools = new HashMap<>();
@@ -74,14 +74,14 @@ public final class HttpCallTransport implements CallTransport {
         Proxies.NONE,
         maxSockets,
         new MemoryBudget(Long.MAX_VALUE),
-        new Spool(Path.of(""), () -> Long.MAX_VALUE, () -> Long.MAX_VALUE),
+        new Spool(Path.of(""), new AnswerRoom(() -> Long.MAX_VALUE)),
         new ArrivedAnswers());
   }
 
   /**
    * Opens nothing until the first call.
    *
-   * @param maxSockets for all services together; calls beyond that wait for a connection
+   * @param maxSockets for all services and lanes together; calls beyond that wait for a connection
    */
   public HttpCallTransport(
       LaneLoop loop,
@@ -91,14 +91,22 @@ public final class HttpCallTransport implements CallTransport {
       MemoryBudget memory,
       Spool spool,
       ArrivedAnswers arrived) {
-    this(loop, credentials, proxies, maxSockets, memory, spool, arrived, new Logins());
+    this(
+        loop,
+        credentials,
+        proxies,
+        new SocketBudget(maxSockets),
+        memory,
+        spool,
+        arrived,
+        new Logins());
   }
 
   private HttpCallTransport(
       LaneLoop loop,
       Supplier<ServiceCredentials> credentials,
       Proxies proxies,
-      int maxSockets,
+      SocketBudget sockets,
       MemoryBudget memory,
       Spool spool,
       ArrivedAnswers arrived,
@@ -111,13 +119,16 @@ public final class HttpCallTransport implements CallTransport {
     this.latest = credentials;
     this.credentials = credentials.get();
     this.proxies = proxies;
-    this.maxSockets = maxSockets;
+    this.sockets = sockets;
   }
 
-  /** A transport like this one for another lane of its node, with which it shares access tokens. */
-  public HttpCallTransport forLane(LaneLoop other, Spool spool) {
+  /**
+   * A transport like this one for another lane of its node, with which it shares access tokens,
+   * sockets and the disk's room.
+   */
+  public HttpCallTransport forLane(LaneLoop other) {
     return new HttpCallTransport(
-        other, latest, proxies, maxSockets, memory, spool, gate.arrived, logins);
+        other, latest, proxies, sockets, memory, gate.spool.forAnotherLane(), gate.arrived, logins);
   }
 
   /** Gives the cluster this lane's lender of access tokens, and gets the way to their keeper. */
@@ -283,7 +294,7 @@ public final class HttpCallTransport implements CallTransport {
             owner.endpoint(),
             connector,
             loop,
-            this::spareSockets,
+            sockets,
             streamLimits.computeIfAbsent(owner.endpoint().origin(), _ -> new StreamLimit()));
     sweepLater(owner, pool);
     return pool;
@@ -300,13 +311,5 @@ public final class HttpCallTransport implements CallTransport {
             sweepLater(owner, pool);
           }
         });
-  }
-
-  private int spareSockets() {
-    int spare = maxSockets;
-    for (var pool : pools.values()) {
-      spare -= pool.sockets();
-    }
-    return spare;
   }
 }

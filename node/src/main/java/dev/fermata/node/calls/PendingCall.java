@@ -40,6 +40,9 @@ final class PendingCall {
   private static final int MAX_OFFERS = 8;
   private static final int BAD_REQUEST = 400;
 
+  /** A call that unblocks others has room of its own, since those may hold all of theirs. */
+  private record Claimant(String service, boolean unblocks) {}
+
   final Post post;
 
   /** Null unless it was given to {@link CallTransport#repeat}. */
@@ -101,7 +104,7 @@ final class PendingCall {
 
   /** Must succeed before the call is sent, since its service may then answer at any time. */
   boolean reserveRoom() {
-    return answer.reserve();
+    return answer.reserve(new Claimant(post.service(), post.http().getUnblocks()));
   }
 
   boolean isStale() {
@@ -230,6 +233,17 @@ final class PendingCall {
       fail("its workflow no longer waits for it");
     }
     return over;
+  }
+
+  /**
+   * The same for a call that waits because this node is short of room or sockets. It goes back to
+   * its home as stale, which is no failure of its service.
+   */
+  boolean expireForShortage(long nowMillis) {
+    if (nowMillis >= giveUpAtMillis) {
+      failAsStale();
+    }
+    return expire(nowMillis);
   }
 
   boolean isGivenUp() {

@@ -11,20 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's scratch file, for the answers that the heap has no room for. It has no name and is
  * never synced, so it ends with the process, as the calls in flight do. It exists only while it
- * holds something. It never grows beyond what it leaves free, since a log that finds the disk full
- * ends the node, and with it all calls.
+ * holds something. A node's spools never grow beyond what they leave free, since a log that finds
+ * the disk full ends the node, and with it all calls.
  */
 public final class Spool {
   private static final int BLOCK_BYTES = 16 << 10;
-
-  /** The rest of the free space is left to the log and the state. */
-  private static final int FREE_SPACE_DIVISOR = 4;
 
   /** The bytes of one answer. */
   final class Entry {
@@ -64,10 +60,8 @@ public final class Spool {
     }
   }
 
+  final AnswerRoom room;
   private final Path folder;
-  private final LongSupplier freeBytes;
-  private final LongSupplier allowance;
-  private final int spools;
   private final BitSet taken = new BitSet();
 
   /** Not a channel, which an interrupt of the lane's thread would close. */
@@ -75,37 +69,22 @@ public final class Spool {
 
   private long fileBytes;
 
-  /** One of so many spools that share half of this folder's free space. */
-  public Spool(Path folder, int spools) {
-    this.folder = folder;
-    this.freeBytes = folder.toFile()::getUsableSpace;
-    this.spools = spools;
-    this.allowance = this::reservableBytes;
+  /** The spool of a node's first lane. */
+  public Spool(Path folder) {
+    this(folder, new AnswerRoom(folder.toFile()::getUsableSpace));
   }
 
-  Spool(Path folder, LongSupplier allowance) {
-    this(folder, folder.toFile()::getUsableSpace, allowance);
+  Spool(Path folder, AnswerRoom room) {
+    this.folder = folder;
+    this.room = room;
   }
 
-  Spool(Path folder, LongSupplier freeBytes, LongSupplier allowance) {
-    this.folder = folder;
-    this.freeBytes = freeBytes;
-    this.spools = 1;
-    this.allowance = allowance;
+  Spool forAnotherLane() {
+    return new Spool(folder, room);
   }
 
   Entry newEntry() {
     return new Entry();
-  }
-
-  /** How much the beginnings of answers may take. */
-  long reservableBytes() {
-    return (freeBytes.getAsLong() / spools + fileBytes) / FREE_SPACE_DIVISOR;
-  }
-
-  /** How much their remainders should take at most. {@link AnswerGate} sees to that. */
-  long allowanceBytes() {
-    return allowance.getAsLong();
   }
 
   long fileBytes() {
@@ -114,12 +93,19 @@ public final class Spool {
 
   private int takeBlock() throws IOException {
     int block = taken.nextClearBit(0);
-    if ((long) block * BLOCK_BYTES >= fileBytes && fileBytes > freeBytes.getAsLong()) {
-      throw new IOException("it is nearly full");
+    if ((long) block * BLOCK_BYTES >= fileBytes) {
+      if (!room.letsFilesGrow()) {
+        throw new IOException("it is nearly full");
+      }
+      resize((block + 1L) * BLOCK_BYTES);
     }
     taken.set(block);
-    fileBytes = Math.max(fileBytes, (block + 1L) * BLOCK_BYTES);
     return block;
+  }
+
+  private void resize(long bytes) {
+    room.addToFiles(bytes - fileBytes);
+    fileBytes = bytes;
   }
 
   private RandomAccessFile at(int block, int offset) throws IOException {
@@ -145,7 +131,7 @@ public final class Spool {
       } else if (open != null && needed < fileBytes) {
         open.setLength(needed);
       }
-      fileBytes = needed;
+      resize(needed);
     } catch (IOException _) {
       // The space is given back with the next answer's, or at the end of the process.
     }

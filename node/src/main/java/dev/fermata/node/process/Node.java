@@ -258,18 +258,17 @@ final class Node {
   }
 
   private HttpCallTransport callTransportFor(LaneLoop loop) {
-    var spool = new Spool(options.data, threads.loops().size());
     lastCallTransport =
         lastCallTransport == null
             ? new HttpCallTransport(
                 loop,
                 serviceCredentials,
                 Proxies.ofThisProcess(),
-                shareOfSockets(),
+                shareOfSockets() * threads.loops().size(),
                 nodeState.memory(),
-                spool,
+                new Spool(options.data),
                 nodeState.routing().arrivedAnswers())
-            : lastCallTransport.forLane(loop, spool);
+            : lastCallTransport.forLane(loop);
     return lastCallTransport;
   }
 

@@ -70,7 +70,7 @@ class AnswersWithoutMemoryTest {
               Proxies.NONE,
               8,
               memory,
-              new Spool(folder, 1),
+              new Spool(folder),
               new ArrivedAnswers());
       var url = "http://127.0.0.1:" + service.getAddress().getPort();
       var post = new Post("bank", url, "pay", "w", "key", "token", "", ByteString.EMPTY, 0);
@@ -135,7 +135,7 @@ class AnswersWithoutMemoryTest {
 
   @Test
   @Timeout(120)
-  void aCallForWhoseAnswerTheDiskHasNoRoomIsNotSent() throws Exception {
+  void aCallForWhoseAnswerTheDiskHasNoRoomWaits() throws Exception {
     int calls = 200;
     int answerBytes = 30_000;
     var served = new AtomicInteger();
@@ -153,7 +153,9 @@ class AnswersWithoutMemoryTest {
       var loop = threads.loops().getFirst();
       var memory = new MemoryBudget(HEAP_BYTES);
       var spool = new AtomicReference<Spool>();
-      spool.set(new Spool(folder, () -> (4 << 20) - spool.get().fileBytes(), () -> 1 << 20));
+      spool.set(
+          new Spool(
+              folder, new AnswerRoom(() -> (4 << 20) - spool.get().fileBytes(), () -> 1 << 20)));
       var transport =
           new HttpCallTransport(
               loop,
@@ -170,23 +172,20 @@ class AnswersWithoutMemoryTest {
 
       var results = Stream.generate(CompletableFuture<Result>::new).limit(calls).toList();
       loop.execute(() -> results.forEach(it -> transport.send(post, it::complete)));
-      while (served.get() + results.stream().filter(it -> isUnsent(it.getNow(null))).count()
-          < calls) {
+      while (served.get() == 0) {
         Thread.sleep(10);
       }
+      Thread.sleep(1_000);
+      // Each call counts as 96 KiB, and a service may take an eighth of the disk.
+      assertThat(served).as("calls that were sent").hasValueLessThanOrEqualTo(6);
+      assertThat(results).noneMatch(CompletableFuture::isDone);
       loop.execute(() -> others.forEach(MemoryBudget.Account::close));
 
-      assertThat(results.stream().map(CompletableFuture::join).filter(it -> !isUnsent(it)))
-          .isNotEmpty()
-          .hasSize(served.get())
+      assertThat(results.stream().map(CompletableFuture::join))
           .allMatch(it -> it instanceof Responded whole && whole.body().size() == answerBytes);
     } finally {
       service.stop(0);
     }
-  }
-
-  private static boolean isUnsent(Result result) {
-    return result instanceof Broken broken && broken.unsent();
   }
 
   /** The node has no memory for answers until the service has returned. */
@@ -202,7 +201,7 @@ class AnswersWithoutMemoryTest {
               Proxies.NONE,
               8,
               memory,
-              new Spool(folder, 1),
+              new Spool(folder),
               new ArrivedAnswers());
       var url = "http://127.0.0.1:" + listener.getLocalPort();
       var http = HttpOptions.getDefaultInstance();

@@ -25,13 +25,14 @@ class FullListenQueueTest {
       var target = Target.parse("http://127.0.0.1:" + service.getLocalPort());
       var pool =
           new ConnectionPool(
-              new Endpoint(target), new Connector(loop), loop, () -> 100, new StreamLimit());
+              new Endpoint(target),
+              new Connector(loop),
+              loop,
+              new SocketBudget(100),
+              new StreamLimit());
       var gate =
           new AnswerGate(
-              loop,
-              new MemoryBudget(Long.MAX_VALUE),
-              new Spool(Path.of(""), 1),
-              new ArrivedAnswers());
+              loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of("")), new ArrivedAnswers());
       var headers = new RequestHeaders(target, List.of());
       var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
 

@@ -61,7 +61,8 @@ class HttpCallTransportTest {
   private final LaneLoop loop = threads.loops().getFirst();
   private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
   private final AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
-  private final Spool spool = new Spool(folder, diskBytes::get);
+  private final Spool spool =
+      new Spool(folder, new AnswerRoom(folder.toFile()::getUsableSpace, diskBytes::get));
   private final ArrivedAnswers arrived = new ArrivedAnswers();
   private final HttpCallTransport outside =
       new HttpCallTransport(
@@ -418,7 +419,7 @@ class HttpCallTransportTest {
 
   @Test
   void aDiskThatFailsBreaksOnlyTheCallsThatNeedIt() {
-    var gone = new Spool(folder.resolve("gone"), 1);
+    var gone = new Spool(folder.resolve("gone"));
     var transport =
         new HttpCallTransport(
             loop,

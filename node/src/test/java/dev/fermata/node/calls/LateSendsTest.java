@@ -120,13 +120,11 @@ class LateSendsTest {
     var target = Target.parse(url);
     var connector = new Connector(loop, slow.asAddressResolver());
     var pool =
-        new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
+        new ConnectionPool(
+            new Endpoint(target), connector, loop, new SocketBudget(9), new StreamLimit());
     var gate =
         new AnswerGate(
-            loop,
-            new MemoryBudget(Long.MAX_VALUE),
-            new Spool(Path.of(""), 1),
-            new ArrivedAnswers());
+            loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of("")), new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var result = new CompletableFuture<Result>();
     var post = post(url, "late", 2);

@@ -45,7 +45,8 @@ class MovedServiceTest {
     var target = Target.parse(scheme + "://order_service:" + port);
     var connector = new Connector(loop, new Names().asAddressResolver());
     var pool =
-        new ConnectionPool(new Endpoint(target), connector, loop, () -> 9, new StreamLimit());
+        new ConnectionPool(
+            new Endpoint(target), connector, loop, new SocketBudget(9), new StreamLimit());
     var first = call(pool, target);
     arrived.join();
 
@@ -70,10 +71,7 @@ class MovedServiceTest {
   private CompletableFuture<String> call(ConnectionPool pool, Target target) {
     var gate =
         new AnswerGate(
-            loop,
-            new MemoryBudget(Long.MAX_VALUE),
-            new Spool(Path.of(""), 1),
-            new ArrivedAnswers());
+            loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of("")), new ArrivedAnswers());
     var headers = new RequestHeaders(target, List.of());
     var post = new Post("desk", "", "ask", "w", "key", "token", "", ByteString.EMPTY, 0);
     var result = new CompletableFuture<Result>();

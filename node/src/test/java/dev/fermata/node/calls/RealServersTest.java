@@ -267,7 +267,7 @@ class RealServersTest {
         proxies,
         64,
         new MemoryBudget(Long.MAX_VALUE),
-        new Spool(folder, 1),
+        new Spool(folder),
         new ArrivedAnswers());
   }
 

@@ -321,7 +321,11 @@ class SilentServicesTest {
   private ConnectionPool poolOf(Target target, Channel channel) {
     var pool =
         new ConnectionPool(
-            new Endpoint(target), new Connector(loop), loop, () -> -1, new StreamLimit());
+            new Endpoint(target),
+            new Connector(loop),
+            loop,
+            new SocketBudget(Integer.MIN_VALUE),
+            new StreamLimit());
     loop.execute(() -> pool.connected(channel, false));
     return pool;
   }
@@ -337,10 +341,7 @@ class SilentServicesTest {
     var headers = new RequestHeaders(target, List.of());
     var gate =
         new AnswerGate(
-            loop,
-            new MemoryBudget(Long.MAX_VALUE),
-            new Spool(Path.of(""), 1),
-            new ArrivedAnswers());
+            loop, new MemoryBudget(Long.MAX_VALUE), new Spool(Path.of("")), new ArrivedAnswers());
     var result = new CompletableFuture<Result>();
     loop.execute(
         () -> pool.send(new PendingCall(post, null, 0, headers, loop, gate, result::complete)));

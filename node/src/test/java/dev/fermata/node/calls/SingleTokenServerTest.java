@@ -49,9 +49,7 @@ class SingleTokenServerTest {
     var first = new HttpCallTransport(threads.loops().getFirst(), credentials, 8);
 
     var results =
-        threads.loops().stream()
-            .map(lane -> call(lane, first.forLane(lane, new Spool(folder, 4)), url))
-            .toList();
+        threads.loops().stream().map(lane -> call(lane, first.forLane(lane), url)).toList();
 
     assertThat(results).map(it -> ((Responded) it.join()).status()).containsOnly(200);
     assertThat(issued).hasValue(1);

@@ -17,7 +17,7 @@ class SpoolTest {
   void manySmallAnswersLeaveTheLogItsRoom(@TempDir Path folder) throws IOException {
     long diskBytes = 100L * ANSWER.size();
     var free = new AtomicLong(diskBytes);
-    var spool = new Spool(folder, free::get, () -> diskBytes / 4);
+    var spool = new Spool(folder, new AnswerRoom(free::get));
     var first = spool.newEntry();
     first.append(ANSWER);
 
