@@ -46,6 +46,7 @@ import dev.fermata.triggers.RestoreMarks;
 import dev.fermata.triggers.Triggers;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,6 +248,12 @@ public final class Lane implements Network.Receiver {
 
   public LaneScheduler scheduler() {
     return scheduler;
+  }
+
+  /** See {@link WarmupWatch}. */
+  public void ifWarmupIsInTheWay(Runnable giveWay) {
+    BooleanSupplier workWaits = () -> clientService.hasOpenStarts() || scheduler.waiting() > 0;
+    new WarmupWatch(nodeState, router, loop, workWaits, giveWay).check();
   }
 
   /** How many continuations this lane's worker holds. */

@@ -107,6 +107,10 @@ public final class MemoryNode {
     return List.copyOf(loops);
   }
 
+  public NodeState state() {
+    return nodeState;
+  }
+
   public View view() {
     return nodeState.view();
   }

@@ -12,7 +12,9 @@ import dev.fermata.memory.MemoryNode;
 import dev.fermata.memory.MemoryRecords;
 import dev.fermata.memory.Scheduler;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -45,9 +47,11 @@ public final class Warmup {
   private final Scheduler time = new Scheduler(SEED);
   private final WarmupLoad load;
   private final WarmupCluster cluster;
+  private final BooleanSupplier mustEnd;
   private int bookings;
 
-  private Warmup(BiFunction<Loop, Logs, Logs> watch) {
+  private Warmup(BooleanSupplier mustEnd, BiFunction<Loop, Logs, Logs> watch) {
+    this.mustEnd = mustEnd;
     load = new WarmupLoad(time, watch);
     cluster = load.cluster;
   }
@@ -55,9 +59,11 @@ public final class Warmup {
   /**
    * Runs the warm-up. It takes a few seconds of the caller's thread, is deterministic, and keeps
    * nothing.
+   *
+   * @param mustEnd is asked between any two tasks, and ends the warm-up at once
    */
-  public static void run() {
-    run((_, logs) -> logs);
+  public static void run(BooleanSupplier mustEnd) {
+    run(mustEnd, (_, logs) -> logs);
   }
 
   /** The JAR of the warm-up's program, {@link BoxOffice}. */
@@ -76,15 +82,22 @@ public final class Warmup {
   }
 
   /** Runs the warm-up for a test, which wraps each lane's replicas to observe them. */
-  static void run(BiFunction<Loop, Logs, Logs> watch) {
-    var warmup = new Warmup(watch);
-    warmup.open();
-    warmup.sellOut("matinee");
-    warmup.lose("n1", MemoryNode::vanish, false);
-    warmup.sellOut("premiere");
-    warmup.lose("n2", MemoryNode::kill, true);
-    warmup.sellOut("gala");
-    warmup.lose("n3", MemoryNode::vanish, false);
+  static void run(BooleanSupplier mustEnd, BiFunction<Loop, Logs, Logs> watch) {
+    try {
+      new Warmup(mustEnd, watch).play();
+    } catch (CancellationException _) {
+      // Its cluster is only in memory, so it can be left at any point.
+    }
+  }
+
+  private void play() {
+    open();
+    sellOut("matinee");
+    lose("n1", MemoryNode::vanish, false);
+    sellOut("premiere");
+    lose("n2", MemoryNode::kill, true);
+    sellOut("gala");
+    lose("n3", MemoryNode::vanish, false);
   }
 
   private void open() {
@@ -124,7 +137,7 @@ public final class Warmup {
   private void gather(String show) {
     for (int n = 0; n < BURST / 2; n++) {
       load.queue(show, patron(n));
-      time.runFor(1);
+      runUntil(() -> false, 1);
     }
   }
 
@@ -150,13 +163,22 @@ public final class Warmup {
       if (bookings % 5 == 0) {
         load.read(show(bookings), patron(bookings / 5));
       }
-      time.runFor(gapMillis);
+      runUntil(() -> false, gapMillis);
     }
   }
 
   private void awaitAnswers() {
-    boolean answered = time.runUntil(cluster::hasAnsweredAll, TIMEOUT_MILLIS);
+    boolean answered = runUntil(cluster::hasAnsweredAll, TIMEOUT_MILLIS);
     invariant(answered, "the warm-up's clients still wait at %s ms", time.millis());
+  }
+
+  private boolean runUntil(BooleanSupplier condition, long limitMillis) {
+    boolean holds =
+        time.runUntil(() -> mustEnd.getAsBoolean() || condition.getAsBoolean(), limitMillis);
+    if (mustEnd.getAsBoolean()) {
+      throw new CancellationException();
+    }
+    return holds;
   }
 
   private static String show(int n) {

@@ -24,7 +24,7 @@ class WarmupTest {
 
   @BeforeAll
   static void runWarmup() {
-    Warmup.run((loop, logs) -> new EventRecorder(loop, logs, WarmupTest::note));
+    Warmup.run(() -> false, (loop, logs) -> new EventRecorder(loop, logs, WarmupTest::note));
   }
 
   private static void note(String what, long millis) {
@@ -49,6 +49,24 @@ class WarmupTest {
   })
   void itMeets(String trouble, int times) {
     assertThat(MET.get(trouble)).hasSizeGreaterThanOrEqualTo(times);
+  }
+
+  @Test
+  void itEndsInTheMiddleOfABurstIfItMust() {
+    var commits = new ArrayList<Long>();
+    Warmup.run(
+        () -> commits.size() >= 20,
+        (loop, logs) ->
+            new EventRecorder(
+                loop,
+                logs,
+                (what, millis) -> {
+                  if (what.equals("commit")) {
+                    commits.add(millis);
+                  }
+                }));
+
+    assertThat(commits.getLast()).isEqualTo(commits.get(19));
   }
 
   @Test

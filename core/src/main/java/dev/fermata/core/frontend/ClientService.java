@@ -103,6 +103,11 @@ public final class ClientService {
     this.statuses = new StatusResponses(router, party);
   }
 
+  /** See {@link Door#hasOpenStarts}. */
+  public boolean hasOpenStarts() {
+    return door.hasOpenStarts();
+  }
+
   /**
    * Lets a request with a {@link Flows#isLarge large} body begin, from its parsing on. It is queued
    * at the lowest priority, and is refused before any small request is.

@@ -361,10 +361,19 @@ final class Node {
     };
   }
 
-  /** Runs the JIT warm-up in the background. The node is ready when that ends or times out. */
+  /** Runs the JIT warm-up in the background. The node is ready when that is over. */
   void warmUp() {
     var parts = new JitWarmup.Parts(auditLogs, meters -> new Metrics(meters.registry()));
-    var _ = JitWarmup.start(parts).thenRun(() -> nodeState.setWarming(false));
+    var warmup = new JitWarmup();
+    warmup.whenOver(() -> nodeState.setWarming(false));
+    var replays = new CompletableFuture<?>[lanes.size()];
+    for (int i = 0; i < lanes.size(); i++) {
+      var lane = lanes.get(i);
+      // A lane queued the replay of its logs when it was made, so a task queued now runs after it.
+      replays[i] = on(i, threads.loops().get(i)::soon);
+      threads.loops().get(i).execute(() -> lane.ifWarmupIsInTheWay(warmup::giveWay));
+    }
+    var _ = warmup.start(parts, CompletableFuture.allOf(replays));
   }
 
   /** Blocks until the node finds that it must not run, and returns the reason. */

@@ -1,6 +1,6 @@
 package dev.fermata.node.warmup;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.fermata.http.Port;
@@ -45,8 +45,9 @@ final class Practice implements AutoCloseable {
   private final int bookings;
   private int ended;
 
-  Practice(int bookings) {
+  Practice(int bookings, Duration atMost) {
     this.bookings = bookings;
+    var _ = done.completeOnTimeout(false, atMost.toMillis(), MILLISECONDS);
   }
 
   static int usualBookings() {
@@ -76,9 +77,14 @@ final class Practice implements AutoCloseable {
     return !done.isDone();
   }
 
-  /** Returns whether all bookings have ended within this time. Throws if the practice fails. */
-  boolean await(Duration time) {
-    return done.completeOnTimeout(false, time.toNanos(), NANOSECONDS).join();
+  /** Makes no more bookings. Any thread may call it. */
+  void cutShort() {
+    done.complete(false);
+  }
+
+  /** Returns true after the last booking, or false if it is cut short. Throws if it fails. */
+  boolean await() {
+    return done.join();
   }
 
   private String listen(Request.Handler handler) {

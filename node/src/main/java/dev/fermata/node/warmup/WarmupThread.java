@@ -6,6 +6,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +21,12 @@ final class WarmupThread extends TurboFilter {
 
   private WarmupThread() {}
 
-  /** Starts the thread. Unlike a failure on any other thread, one here does not halt the node. */
-  static Thread start(Runnable warmup) {
+  /**
+   * Starts the thread. Unlike a failure on any other thread, one here does not halt the node.
+   *
+   * @param warmup returns what the log should add about its end
+   */
+  static Thread start(Supplier<String> warmup) {
     return Thread.ofPlatform()
         .name("jit-warmup")
         .daemon()
@@ -29,19 +34,20 @@ final class WarmupThread extends TurboFilter {
         .start(() -> perform(warmup));
   }
 
-  private static void perform(Runnable warmup) {
+  private static void perform(Supplier<String> warmup) {
     var filters = ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList();
     var mute = new WarmupThread();
     mute.muted.set(true);
     filters.add(mute);
     long beganAtNanos = System.nanoTime();
+    String ending;
     try {
-      warmup.run();
+      ending = warmup.get();
     } finally {
       filters.remove(mute);
     }
     long tookNanos = System.nanoTime() - beganAtNanos;
-    LOG.info("The warm-up is over, after {} ms", NANOSECONDS.toMillis(tookNanos));
+    LOG.info("The warm-up is over, after {} ms{}", NANOSECONDS.toMillis(tookNanos), ending);
   }
 
   private static void logFailure(Thread thread, Throwable failure) {

@@ -44,9 +44,9 @@ class PracticeTest {
   }
 
   private static boolean practise(AuditLogs logs) {
-    try (var practice = new Practice(600)) {
+    try (var practice = new Practice(600, Duration.ofMinutes(2))) {
       practice.start(new JitWarmup.Parts(logs, _ -> Monitor.NONE));
-      return practice.await(Duration.ofMinutes(2));
+      return practice.await();
     }
   }
 

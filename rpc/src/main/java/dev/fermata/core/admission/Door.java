@@ -200,11 +200,13 @@ public final class Door {
       forgetOldStarts();
       letInLately++;
       inFlight++;
+      startsInFlight++;
     }
 
     /** Keeps a place for a start that was let in and cannot be sent yet, until {@link #givenUp}. */
     public void keepPlace() {
       inFlight++;
+      startsInFlight++;
     }
 
     /**
@@ -226,6 +228,7 @@ public final class Door {
 
     public void givenUp() {
       inFlight--;
+      startsInFlight--;
       letInMore();
     }
 
@@ -315,6 +318,7 @@ public final class Door {
       new ByNamespace<>(ArrayList::new, own -> own.stream().allMatch(Way::isIdle));
 
   private int waitingStarts;
+  private int startsInFlight;
 
   /** A lane that is on time earns these for any of its windows, since it has time for all alike. */
   private int spareRefusals;
@@ -332,6 +336,11 @@ public final class Door {
   /** About what a waiting start with a body of this size keeps in its node. */
   public static int bytesOf(int bodyBytes) {
     return REQUEST_BYTES + bodyBytes;
+  }
+
+  /** Whether any start waits here, or for its home's answer. */
+  public boolean hasOpenStarts() {
+    return waitingStarts + startsInFlight > 0;
   }
 
   public Way to(Namespace namespace, int home) {
