@@ -4,6 +4,7 @@ import dev.fermata.core.port.ElectionCause;
 import dev.fermata.core.port.Timings;
 import dev.fermata.core.port.timing.DetectorTimings;
 import dev.fermata.core.schema.Owner;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,9 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * suspicion.
  *
  * <p>This is Chandra and Toueg's eventually perfect detector: the timeout for a node grows when it
- * turns out to have been only late. Here the timeout also shrinks again. The detector's clock stops
- * while this process is paused, so a node that resumes does not suspect all others. Safety never
- * depends on the detector. It is thread-safe.
+ * turns out to have been only late. Here the timeout also shrinks again. Silence counts only while
+ * a lane that has pinged the node is running, since no other could read the answer. So a node that
+ * is paused, starved or replaying its log does not suspect others for its own lateness. Safety
+ * never depends on the detector. It is thread-safe.
  */
 public final class FailureDetector {
 
@@ -32,7 +34,11 @@ public final class FailureDetector {
 
     volatile boolean suspect;
     volatile int lostLinks;
-    boolean awaited;
+
+    /** The lanes whose pings it has not answered. */
+    final BitSet awaitedBy = new BitSet();
+
+    long countedAtMillis = NEVER;
     boolean confirmed;
     boolean disconnected;
     long unansweredMillis;
@@ -119,10 +125,13 @@ public final class FailureDetector {
     return peers.containsKey(node) && quietMillis(node) <= timings.detector().inTouchMillis;
   }
 
-  synchronized void pinged(String node) {
+  synchronized void pinged(String node, int lane) {
     var peer = peer(node);
     clearIfHeard(peer);
-    peer.awaited = true;
+    if (peer.awaitedBy.isEmpty()) {
+      peer.countedAtMillis = tickedAtMillis;
+    }
+    peer.awaitedBy.set(lane);
     peer.pingedAt = now;
   }
 
@@ -139,10 +148,15 @@ public final class FailureDetector {
     }
   }
 
+  synchronized void mayHaveLostPackets(String node) {
+    var peer = peer(node);
+    peer.lostLinks = peer.lostLinks + 1;
+  }
+
   synchronized void linkLost(String node) {
     var peer = peer(node);
     clearIfHeard(peer);
-    peer.lostLinks = peer.lostLinks + 1;
+    mayHaveLostPackets(node);
     peer.disconnected = !peer.suspect || peer.disconnected;
     peer.suspect = true;
     peer.confirmed = true;
@@ -160,7 +174,7 @@ public final class FailureDetector {
    * Every lane calls this at its own tick, with the clock that they share. Returns the time until
    * the next peer is suspected, if that stays silent.
    */
-  synchronized long tick(long millis) {
+  synchronized long tick(int lane, long millis) {
     long elapsed = Math.clamp(millis - tickedAtMillis, 0, DetectorTimings.TICK_MILLIS);
     tickedAtMillis = Math.max(tickedAtMillis, millis);
     now += elapsed;
@@ -171,9 +185,9 @@ public final class FailureDetector {
       var peer = entry.getValue();
       peer.longestWaitMillis *= decay;
       if (!clearIfHeard(peer)) {
-        countSilence(peer, elapsed);
+        countSilence(peer, lane, millis);
       }
-      if (peer.awaited && !peer.suspect) {
+      if (peer.awaitedBy.get(lane) && !peer.suspect) {
         untilNext = Math.min(untilNext, peer.timeoutMillis() - peer.unansweredMillis);
       }
       changed |= peer.suspect != suspects.contains(entry.getKey());
@@ -197,20 +211,25 @@ public final class FailureDetector {
     }
     peer.heardAt = now;
     peer.unansweredMillis = 0;
-    peer.awaited = false;
+    peer.awaitedBy.clear();
     peer.suspect = false;
     peer.confirmed = false;
     return true;
   }
 
-  private void countSilence(Peer peer, long elapsed) {
-    if (!peer.awaited || now - peer.pingedAt > timings.detector().maxPingGapMillis) {
+  private void countSilence(Peer peer, int lane, long millis) {
+    if (peer.awaitedBy.isEmpty() || now - peer.pingedAt > timings.detector().maxPingGapMillis) {
       // Without pings the node stays suspected, but its silence does not count towards giving it
       // up.
       peer.unansweredMillis = 0;
+      peer.countedAtMillis = tickedAtMillis;
       return;
     }
-    peer.unansweredMillis += elapsed;
+    if (peer.awaitedBy.get(lane)) {
+      peer.unansweredMillis +=
+          Math.clamp(millis - peer.countedAtMillis, 0, DetectorTimings.TICK_MILLIS);
+      peer.countedAtMillis = Math.max(peer.countedAtMillis, millis);
+    }
     if (!peer.suspect && peer.unansweredMillis >= peer.timeoutMillis()) {
       peer.suspect = true;
       peer.disconnected = false;

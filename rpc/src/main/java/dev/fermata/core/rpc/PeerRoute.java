@@ -9,8 +9,13 @@ final class PeerRoute {
   /** The node that relays our packets while the direct link is broken. */
   @Nullable String relay;
 
-  /** A relay that has answered a probe. It is used unless the direct link answers too. */
+  /** A relay that works. It is taken at {@link #offerDueAt}, unless the present route answers. */
   @Nullable String offer;
+
+  long offerDueAt;
+
+  /** Whether packets already go through the offered relay, since the node has sent by that way. */
+  boolean tentative;
 
   long usedAt;
 
@@ -18,8 +23,8 @@ final class PeerRoute {
   long unansweredSince = NEVER;
 
   /**
-   * Since when the direct link is suspected. Only an echo over it ends that, as a link may be
-   * one-way.
+   * Since when the direct link is suspected. Once a relay is in use, only an echo over the link
+   * ends that, as it may be one-way.
    */
   long suspectSince = NEVER;
 
@@ -40,10 +45,27 @@ final class PeerRoute {
     }
   }
 
-  void prove(long now) {
-    provenAt = now;
+  /** The relay that packets go through now, if any. */
+  @Nullable String via() {
+    return tentative ? offer : relay;
+  }
+
+  /** Keeps the offer that is due first. */
+  void offer(String node, long dueAt) {
+    if (offer == null || dueAt < offerDueAt) {
+      offer = node;
+      offerDueAt = dueAt;
+    }
+  }
+
+  void dropOffer() {
+    offer = null;
+    tentative = false;
+  }
+
+  void endSuspicion() {
     suspectSince = NEVER;
     unansweredSince = NEVER;
-    offer = null;
+    dropOffer();
   }
 }

@@ -214,7 +214,7 @@ public final class Pinger {
 
   /** Announces new suspects, and returns the time until there may be another. */
   private long detect() {
-    long untilSuspicion = detector.tick(loop.millis());
+    long untilSuspicion = detector.tick(lane, loop.millis());
     var before = suspects;
     suspects = detector.suspects();
     for (var node : suspects) {
@@ -259,7 +259,7 @@ public final class Pinger {
   }
 
   private void ping(String node, boolean sample) {
-    detector.pinged(node);
+    detector.pinged(node, lane);
     var ping =
         Ping.newBuilder().setMillis(loop.millis()).setAsker(self.getStart()).setSample(sample);
     network.send(node, Packet.newBuilder().setLane(lane).setReplyLane(lane).setPing(ping).build());

@@ -28,15 +28,22 @@ import org.slf4j.LoggerFactory;
  * replication do not notice, so a broken link moves no lead and no workflow. Without faults it
  * sends almost nothing.
  *
+ * <p>A node that is only late must not be relayed to, since each change of route costs work. So a
+ * lane takes a relay only on its own evidence: the node has sent it nothing directly, and a direct
+ * probe has had longer to return than the relayed one took.
+ *
  * <p>The idea is that of Resilient Overlay Networks (Andersen and others, 2001), and the probes
  * resemble SWIM's indirect pings. Safety never depends on it.
  */
 public final class RelayNetwork implements Network, Network.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
 
+  /** A route is given up once its echo has taken this much longer than another route's. */
+  private static final double MARGIN = 0.5;
+
   /** The layer above the relay network. */
   public interface User extends Receiver {
-    /** The node answers by a new route, so packets on the old one may have been lost. */
+    /** The node answers by a new route, and packets on the old one may have been lost. */
     void rerouted(String node);
   }
 
@@ -72,18 +79,19 @@ public final class RelayNetwork implements Network, Network.Receiver {
 
   @Override
   public void send(String node, Packet packet) {
-    transmit(node, relayFor(node, packet), packet, false);
+    route(node, packet, false);
   }
 
   @Override
   public void sendBulk(String node, Packet packet) {
-    transmit(node, relayFor(node, packet), packet, true);
+    route(node, packet, true);
   }
 
   @Override
   public boolean hasRoom(String node, boolean bulk) {
     var route = routes.get(node);
-    return network.hasRoom(route == null || route.relay == null ? node : route.relay, bulk);
+    var relay = route == null ? null : route.via();
+    return network.hasRoom(relay == null ? node : relay, bulk);
   }
 
   @Override
@@ -91,7 +99,7 @@ public final class RelayNetwork implements Network, Network.Receiver {
     return network.takeTraffic(node);
   }
 
-  private @Nullable String relayFor(String node, Packet packet) {
+  private void route(String node, Packet packet, boolean bulk) {
     boolean wantsAnswer =
         switch (packet.getBodyCase()) {
           case REPLICATION, PING, SEEK, ROUTE_PROBE, INCREMENT, PROBE, IMAGE_REQUEST ->
@@ -101,23 +109,41 @@ public final class RelayNetwork implements Network, Network.Receiver {
     var route = wantsAnswer ? routeTo(node) : routes.get(node);
     // Gossip is never relayed: it may be for another cluster, and goes to many nodes anyway.
     if (route == null || packet.hasGossip()) {
-      return null;
+      transmit(node, packet, bulk);
+      return;
     }
-    if (route.isSuspect() && ticks - route.usedAt > timings.linkInUseTicks) {
-      route.suspectSince = ticks + 1; // Probing had stopped, and starts again.
-    }
-    route.usedAt = ticks;
+    use(route);
     if (wantsAnswer && route.unansweredSince == PeerRoute.NEVER) {
       route.unansweredSince = ticks;
     }
-    return route.relay;
+    var relay = route.via();
+    if (relay == null) {
+      transmit(node, packet, bulk);
+    } else {
+      var header = Relay.newBuilder().setTo(node).setBulk(bulk).setTentative(route.tentative);
+      transmit(relay, packet.toBuilder().setRelay(header).build(), bulk);
+    }
   }
 
-  private void transmit(String node, @Nullable String relay, Packet packet, boolean bulk) {
-    if (relay != null) {
-      var header = Relay.newBuilder().setTo(node).setBulk(bulk);
-      transmit(relay, null, packet.toBuilder().setRelay(header).build(), bulk);
-    } else if (bulk) {
+  private void use(PeerRoute route) {
+    if (route.isSuspect() && ticks - route.usedAt > timings.linkInUseTicks) {
+      route.suspectSince = ticks + 1; // Probing had stopped, and starts again.
+      route.dropOffer();
+    }
+    route.usedAt = ticks;
+  }
+
+  /** Sends a probe or an echo by the given way, whatever the route is. */
+  private void sendBy(@Nullable String relay, String node, Packet.Builder packet) {
+    if (relay == null) {
+      network.send(node, packet.build());
+    } else {
+      network.send(relay, packet.setRelay(Relay.newBuilder().setTo(node)).build());
+    }
+  }
+
+  private void transmit(String node, Packet packet, boolean bulk) {
+    if (bulk) {
       network.sendBulk(node, packet);
     } else {
       network.send(node, packet);
@@ -132,8 +158,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
     } else if (!packet.hasRelay()) {
       arrive(node, null, packet);
     } else if (header.hasTo()) {
-      var onward = packet.toBuilder().setRelay(Relay.newBuilder().setFrom(node));
-      transmit(header.getTo(), null, onward.build(), header.getBulk());
+      var onward = Relay.newBuilder().setFrom(node).setTentative(header.getTentative());
+      transmit(header.getTo(), packet.toBuilder().setRelay(onward).build(), header.getBulk());
     } else {
       arrive(header.getFrom(), node, packet);
     }
@@ -143,40 +169,55 @@ public final class RelayNetwork implements Network, Network.Receiver {
     switch (packet.getBodyCase()) {
       case ROUTE_PROBE -> {
         var _ = routeTo(node); // Remembers the sender as a possible relay.
-        var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setEcho(true).build();
-        transmit(node, relay, echo, false);
+        var echo = Packet.newBuilder().setLane(packet.getReplyLane()).setId(packet.getId());
+        sendBy(relay, node, echo.setEcho(true));
       }
       case GOSSIP -> user.receive(node, packet);
-      case ECHO -> onEcho(node, relay);
+      case ECHO -> onEcho(node, relay, packet.getId());
       default -> {
-        onTraffic(node, relay);
+        onTraffic(node, relay, packet.getRelay().getTentative());
         user.receive(node, packet);
       }
     }
   }
 
-  private void onEcho(String node, @Nullable String relay) {
+  /**
+   * @param sentAtMillis when its probe left. It is 0 from a node of release 0.6.
+   */
+  private void onEcho(String node, @Nullable String relay, long sentAtMillis) {
     var route = routeTo(node);
     if (relay == null) {
-      route.prove(ticks);
+      route.provenAt = ticks;
+      route.endSuspicion();
       reroute(node, route, null);
     } else if (relay.equals(route.relay)) {
       route.relayProvenAt = ticks;
-    } else if (route.isSuspect() && route.offer == null && needsRelay(route)) {
-      route.offer = relay;
+      route.dropOffer();
+    } else if (route.isSuspect() && needsRelay(route)) {
+      // Whatever made this echo late, at either end, may also hold up the one that is awaited.
+      long tookMillis = sentAtMillis == 0 ? 0 : Math.max(0, loop.millis() - sentAtMillis);
+      route.offer(relay, ticks + 1 + (long) (tookMillis * MARGIN / RpcTimings.TICK_MILLIS));
     }
   }
 
   /**
-   * Records traffic from a node. Answers use the relay that it came by, as the sender found the
-   * link broken.
+   * Records traffic from a node. If the sender has found the link broken, answers use its relay at
+   * once. But its word may be old, so that is tentative until this lane's own probe has failed.
    */
-  private void onTraffic(String node, @Nullable String relay) {
+  private void onTraffic(String node, @Nullable String relay, boolean tentative) {
     var route = routeTo(node);
     route.unansweredSince = PeerRoute.NEVER;
-    if (relay != null && route.relay == null && ticks - route.provenAt > timings.linkTrustTicks) {
+    if (route.via() != null) {
+      return;
+    }
+    if (relay == null) {
+      route.endSuspicion();
+    } else if (!tentative && ticks - route.provenAt > timings.linkTrustTicks) {
+      use(route);
       route.suspect(ticks);
-      reroute(node, route, relay);
+      route.offer(relay, route.suspectSince + timings.linkSuspectTicks);
+      route.tentative = true;
+      sendBy(null, node, probe());
     }
   }
 
@@ -187,17 +228,24 @@ public final class RelayNetwork implements Network, Network.Receiver {
   @Override
   public void linkLost(String node) {
     var route = routes.get(node);
-    if (route == null || needsRelay(route)) {
+    if (route != null && route.tentative) {
+      reroute(node, route, route.offer);
+    } else if (route == null || needsRelay(route)) {
       user.linkLost(node);
     }
   }
 
   private void reroute(String node, PeerRoute route, @Nullable String relay) {
+    route.dropOffer();
     if (!Objects.equals(route.relay, relay)) {
+      // What is on its way through a relay that works will arrive, and need not be sent again.
+      boolean mayHaveLostPackets = needsRelay(route);
       route.relay = relay;
       route.relayProvenAt = ticks;
       report(node, relay);
-      user.rerouted(node);
+      if (mayHaveLostPackets) {
+        user.rerouted(node);
+      }
     }
   }
 
@@ -232,26 +280,25 @@ public final class RelayNetwork implements Network, Network.Receiver {
   }
 
   /**
-   * Probes a suspected route. The direct link is probed one tick before the relays, and gets one
-   * more tick to answer before it is replaced.
+   * Probes a suspected route. The direct link is probed one tick before the relays, and gets at
+   * least one more tick to answer before it is replaced.
    */
   private void probeRoute(String node, PeerRoute route) {
     route.suspect(ticks);
-    if (route.offer != null) {
+    if (route.offer != null && ticks >= route.offerDueAt) {
       reroute(node, route, route.offer);
-      route.offer = null;
     }
     long age = ticks - route.suspectSince;
     boolean backedOff =
         ticks - Math.max(route.suspectSince, route.relayProvenAt) > timings.probeBackoffTicks;
     long phase = age % (backedOff ? timings.slowProbeRoundTicks : timings.probeRoundTicks);
     if (phase == 0) {
-      transmit(node, null, probe(), false);
+      sendBy(null, node, probe());
       if (route.relay != null) {
-        transmit(node, route.relay, probe(), false);
+        sendBy(route.relay, node, probe());
       }
     } else if (phase == 1 && needsRelay(route)) {
-      possibleRelaysTo(node).forEach(relay -> transmit(node, relay, probe(), false));
+      possibleRelaysTo(node).forEach(relay -> sendBy(relay, node, probe()));
     }
   }
 
@@ -291,7 +338,8 @@ public final class RelayNetwork implements Network, Network.Receiver {
     return route != null ? route : routes.computeIfAbsent(node, _ -> new PeerRoute(ticks));
   }
 
-  private Packet probe() {
-    return Packet.newBuilder().setLane(lane).setReplyLane(lane).setRouteProbe(true).build();
+  private Packet.Builder probe() {
+    var probe = Packet.newBuilder().setLane(lane).setReplyLane(lane).setId(loop.millis());
+    return probe.setRouteProbe(true);
   }
 }

@@ -377,7 +377,8 @@ public final class Router {
 
   /** Resends the requests to a node whose route has changed, without suspecting the node. */
   public void rerouted(String node) {
-    linkLost(node);
+    detector.mayHaveLostPackets(node);
     pinger.heardFrom(node);
+    requests.linkLost(node);
   }
 }

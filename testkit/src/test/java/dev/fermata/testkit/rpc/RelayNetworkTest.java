@@ -16,6 +16,7 @@ import dev.fermata.memory.Scheduler;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,10 @@ class RelayNetworkTest {
   private final Node a = nodes.getFirst();
   private final Set<String> broken = new HashSet<>();
   private final Set<String> used = new HashSet<>();
+  private ToLongFunction<String> millisOn = _ -> 1;
   private String relay = "";
+  private long pingMillis = 100;
+  private int relayed;
   private int probes;
 
   private final class Node implements RelayNetwork.User {
@@ -79,11 +83,19 @@ class RelayNetworkTest {
           used.add(from + to);
           probes += packet.hasRouteProbe() ? 1 : 0;
           relay = packet.hasPing() && packet.getRelay().hasTo() ? to : relay;
-          return broken.contains(from + to) ? new long[0] : new long[] {1_000};
+          relayed += packet.hasRelay() && !packet.hasRouteProbe() && !packet.hasEcho() ? 1 : 0;
+          var link = from + to;
+          return broken.contains(link)
+              ? new long[0]
+              : new long[] {1_000 * millisOn.applyAsLong(link)};
         });
-    var ping = Packet.newBuilder().setPing(Ping.getDefaultInstance()).build();
-    scheduler.newLoop().every(100, () -> a.relayNetwork.send("b", ping));
+    scheduler.after(pingMillis, this::ping);
     scheduler.runFor(1_010);
+  }
+
+  private void ping() {
+    a.relayNetwork.send("b", Packet.newBuilder().setPing(Ping.getDefaultInstance()).build());
+    scheduler.after(pingMillis, this::ping);
   }
 
   @Test
@@ -136,6 +148,54 @@ class RelayNetworkTest {
     used.clear();
     assertThat(pongsIn(1_000)).isEqualTo(10);
     assertThat(used).containsExactlyInAnyOrder("ab", "ba");
+  }
+
+  @Test
+  void leavingARelayThatWorksResendsNothing() {
+    broken.add("ab");
+    scheduler.runFor(1_000);
+    broken.clear();
+    scheduler.runFor(1_000);
+    assertThat(nodes.subList(0, 2)).allMatch(node -> node.reroutings == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 400})
+  void aLinkThatHasHealedStaysInUseHoweverSlowItsRelayWas(long millisToTheRelay) {
+    millisOn = link -> link.matches("ab|ba") ? 1 : millisToTheRelay;
+    pingMillis = 30;
+    broken.addAll(List.of("ab", "ba"));
+    scheduler.runFor(3_000);
+    broken.clear();
+    assertThat(a.reroutings).as("changes of route while the link was silent").isPositive();
+    scheduler.runFor(5_000);
+
+    relayed = 0;
+    nodes.forEach(node -> node.reroutings = 0);
+    scheduler.runFor(70_000);
+
+    assertThat(relayed).as("relayed packets after the link healed").isZero();
+    assertThat(nodes).allMatch(node -> node.reroutings == 0);
+  }
+
+  /** Node b is starved, and reads the link that has the most packets last. */
+  @Test
+  void aNodeThatIsOnlyLateIsNotRelayedTo() {
+    millisOn = link -> link.equals("ab") ? 1_300 : link.endsWith("b") ? 800 : 1;
+    scheduler.runFor(10_000);
+    assertThat(relayed).isZero();
+    assertThat(nodes).allMatch(node -> node.reroutings == 0);
+  }
+
+  /** Its first probes are lost while it connects, but it is heard again before a relay is taken. */
+  @Test
+  void norIsOneThatSpeaksWhileItIsProbed() {
+    broken.add("ab");
+    scheduler.runUntil(() -> used.contains("bc") || used.contains("bd"), 1_000);
+    nodes.get(1).relayNetwork.send("a", Packet.newBuilder().setLeading(1).build());
+    broken.clear();
+    scheduler.runFor(1_000);
+    assertThat(a.reroutings).isZero();
   }
 
   @Test
