@@ -3,7 +3,6 @@ package dev.fermata.lane;
 import dev.fermata.core.cluster.NodeState;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
-import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Router;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -14,15 +13,15 @@ import java.util.stream.IntStream;
  * the others do its work meanwhile.
  */
 final class WarmupWatch {
-  /** A single request does not take this long, even on cold code. */
-  private static final long BUSY_MILLIS = 1_000;
+  /** A second. A single request does not take this long, even on cold code. */
+  private static final int BUSY_TICKS = 10;
 
   private final NodeState nodeState;
   private final Router router;
   private final Loop loop;
   private final BooleanSupplier workWaits;
   private final Runnable giveWay;
-  private long idleAtMillis;
+  private int busyTicks;
 
   WarmupWatch(
       NodeState nodeState, Router router, Loop loop, BooleanSupplier workWaits, Runnable giveWay) {
@@ -30,27 +29,23 @@ final class WarmupWatch {
     this.router = router;
     this.loop = loop;
     this.workWaits = workWaits;
-    this.idleAtMillis = loop.millis();
     this.giveWay = giveWay;
   }
 
   /** Checks now, and again at each tick for as long as the warm-up lasts. */
   void check() {
-    long now = loop.millis();
-    if (!workWaits.getAsBoolean()) {
-      idleAtMillis = now;
-    }
-    if (now - idleAtMillis > BUSY_MILLIS && (leadsAShard() || anotherNodeIsStarting())) {
+    busyTicks = workWaits.getAsBoolean() && !othersDoTheWork() ? busyTicks + 1 : 0;
+    if (busyTicks > BUSY_TICKS) {
       giveWay.run();
     } else if (nodeState.isWarming()) {
       loop.after(ControlTimings.TICK_MILLIS, this::check);
     }
   }
 
-  private boolean leadsAShard() {
-    return IntStream.range(0, Groups.shardGroupCount(router.view()))
-        .map(Groups::ofShard)
-        .anyMatch(router::leads);
+  private boolean othersDoTheWork() {
+    return !anotherNodeIsStarting()
+        && IntStream.range(0, router.view().getGroupsCount())
+            .noneMatch(group -> router.leads(group) || router.isLeaderless(group));
   }
 
   private boolean anotherNodeIsStarting() {

@@ -28,6 +28,15 @@ class WarmupGivesWayTest {
   }
 
   @Test
+  void alsoBeforeAnyLeaderIsElected() {
+    fleet.kill("n2");
+    fleet.kill("n3");
+    restart(List.of("n1"));
+    load(List.of("n1"));
+    assertThat(gaveWay).containsExactly("n1");
+  }
+
+  @Test
   void butNotToATrickle() {
     restart(NODES);
     for (int i = 0; i < 50; i++) {
