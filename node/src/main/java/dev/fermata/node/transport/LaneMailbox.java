@@ -1,11 +1,10 @@
 package dev.fermata.node.transport;
 
-import dev.fermata.core.port.Network.Receiver;
 import dev.fermata.core.schema.Packet;
 import dev.fermata.node.loop.LaneLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
 
 /**
  * Passes packets between two lanes of one node, without encoding them. The receiving lane takes all
@@ -18,15 +17,15 @@ final class LaneMailbox {
   private record Delivery(String node, Packet packet) {}
 
   private final LaneLoop to;
-  private final Supplier<Receiver> receiver;
+  private final BiConsumer<String, Packet> receiver;
   private List<Delivery> queue = new ArrayList<>();
 
-  LaneMailbox(LaneLoop to, Supplier<Receiver> receiver) {
+  LaneMailbox(LaneLoop to, BiConsumer<String, Packet> receiver) {
     this.to = to;
     this.receiver = receiver;
   }
 
-  /** Takes a packet that came from the given node, which may be this one. */
+  /** Takes a packet and the node that it is from or for, which may be this one. */
   void carry(String node, Packet packet) {
     if (addAndIsFirst(new Delivery(node, packet))) {
       to.execute(this::deliver);
@@ -44,9 +43,8 @@ final class LaneMailbox {
   }
 
   private void deliver() {
-    var lane = receiver.get();
     for (var delivery : drain()) {
-      lane.receive(delivery.node(), delivery.packet());
+      receiver.accept(delivery.node(), delivery.packet());
     }
   }
 }

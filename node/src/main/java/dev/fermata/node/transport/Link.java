@@ -32,7 +32,10 @@ final class Link extends ByteToMessageDecoder {
    * A silent link is closed after this many ticks. TCP has retransmitted three times by then and
    * keeps backing off, so a new connection finds a healed network sooner.
    */
-  private static final int TICKS_UNTIL_SILENT = 6;
+  private static final int TICKS_UNTIL_SILENT = 7;
+
+  /** A keep-alive waits for the second tick, since by then a packet has usually served as one. */
+  private static final int TICKS_UNTIL_KEEP_ALIVE = 2;
 
   private static final int TICKS_UNTIL_IDLE = 240;
   private static final int TICKS_WHILE_YOUNG = 4;
@@ -75,6 +78,7 @@ final class Link extends ByteToMessageDecoder {
   private boolean owesKeepAlive;
   private boolean awaitsReply = true;
   private int silentTicks;
+  private int owingTicks;
   private int idleTicks;
   private int ageTicks;
   private long writes;
@@ -194,6 +198,7 @@ final class Link extends ByteToMessageDecoder {
       var bytes = compresses ? CompressedFrames.ifShorter(unsent) : unsent;
       unsent = null;
       owesKeepAlive = false;
+      owingTicks = 0;
       writes++;
       owner.wrote(bytes.readableBytes());
       channel.writeAndFlush(bytes, channel.voidPromise());
@@ -229,8 +234,21 @@ final class Link extends ByteToMessageDecoder {
       Frame.write(outgoing(0), Kind.BYE);
     } else if (idleTicks > TICKS_UNTIL_IDLE + TICKS_UNTIL_SILENT) {
       close(new IOException("it did not close the idle link"));
-    } else if (owesKeepAlive) {
+    } else if (owesKeepAlive && ++owingTicks >= TICKS_UNTIL_KEEP_ALIVE) {
       Frame.write(outgoing(0), Kind.KEEP_ALIVE);
+    }
+    if (!bulk && idleTicks <= TICKS_UNTIL_KEEP_ALIVE) {
+      delayAcknowledgements();
+    }
+  }
+
+  /**
+   * Has TCP put its acknowledgement of a request in the response. On a link that is seldom used,
+   * Linux keeps going back to acknowledging each packet at once, with a packet of its own.
+   */
+  private void delayAcknowledgements() {
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      socket.config().setTcpQuickAck(false);
     }
   }
 

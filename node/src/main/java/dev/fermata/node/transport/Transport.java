@@ -90,6 +90,7 @@ public final class Transport {
     private final LaneLoop loop;
     private final Links links;
     private final List<LaneMailbox> mailboxes = new ArrayList<>();
+    private final List<LaneMailbox> outboxes = new ArrayList<>();
     private Receiver receiver = NOBODY;
 
     private Endpoint(int lane, List<LaneLoop> loops) {
@@ -106,7 +107,8 @@ public final class Transport {
               counters);
       for (var other : loops) {
         int index = mailboxes.size();
-        mailboxes.add(new LaneMailbox(other, () -> endpoint(index).receiver));
+        mailboxes.add(new LaneMailbox(other, (from, it) -> endpoint(index).receiver.receive(from, it)));
+        outboxes.add(new LaneMailbox(other, (to, it) -> endpoint(index).links.send(to, it, false)));
       }
     }
 
@@ -139,9 +141,23 @@ public final class Transport {
     private void route(String node, Packet packet, boolean bulk) {
       if (node.equals(directory.self())) {
         mailboxes.get(lanes.of(packet)).carry(node, packet);
+      } else if (!bulk && returnsByAnotherLane(packet)) {
+        outboxes.get(lanes.of(packet)).carry(node, packet);
       } else {
         links.send(node, packet, bulk);
       }
+    }
+
+    /**
+     * A response takes the link by which its request came, so that it acknowledges the request too.
+     * It must pass between two lanes at one end or the other. A large one stays with its own lane,
+     * whose backpressure has allowed it.
+     */
+    private boolean returnsByAnotherLane(Packet packet) {
+      return packet.hasResponse()
+          && lanes.of(packet) != lane
+          && !packet.hasRelay()
+          && packet.getSerializedSize() <= MAX_PROMPT_BYTES;
     }
 
     private void arrive(String node, Packet packet) {
