@@ -24,6 +24,15 @@ import java.util.function.LongSupplier;
  */
 public final class Pinger {
 
+  /**
+   * A gateway has long polls open at every home. Beyond this many such nodes, each is left alone
+   * for longer, or the pings would grow with the square of the cluster. A new leader announces
+   * itself, so only a broken link is noticed later.
+   */
+  private static final int FEW_NODES = 16;
+
+  private static final int MAX_STRETCH = 4;
+
   /** When and why this lane last depended on a node. */
   private final class Interest {
     long watchedAt = -timings.interestTicks - 1;
@@ -54,6 +63,8 @@ public final class Pinger {
   private LongSupplier syncMillis = () -> -1;
   private long tickedAtMillis;
   private long ticks;
+  private int awaitedNodes;
+  private long pingFreeTicks;
 
   Pinger(Owner self, int lane, int laneCount, Loop loop, Network network, Router.Shared shared) {
     this.self = self;
@@ -66,6 +77,7 @@ public final class Pinger {
     this.measurements = shared.measurements();
     this.stopping = shared.stopping();
     this.tickedAtMillis = loop.millis();
+    this.pingFreeTicks = timings.pingFreeTicks;
     loop.every(DetectorTimings.TICK_MILLIS, this::tick);
   }
 
@@ -168,7 +180,7 @@ public final class Pinger {
     var interest = interests.get(node);
     if (interest != null) {
       interest.quietTicks = 0;
-      interest.pingFreeTicks = timings.pingFreeTicks;
+      interest.pingFreeTicks = pingFreeTicks;
     }
   }
 
@@ -209,7 +221,10 @@ public final class Pinger {
         ping(node, false);
       }
     }
+    awaitedNodes = 0;
     interests.forEach(this::pingIfDue);
+    pingFreeTicks =
+        timings.pingFreeTicks * Math.clamp(Math.ceilDiv(awaitedNodes, FEW_NODES), 1, MAX_STRETCH);
   }
 
   /** Announces new suspects, and returns the time until there may be another. */
@@ -247,6 +262,7 @@ public final class Pinger {
   private void pingIfDue(String node, Interest interest) {
     boolean watched = ticks - interest.watchedAt <= timings.interestTicks;
     boolean awaited = ticks - interest.awaitedAt <= timings.pingTicks;
+    awaitedNodes += awaited ? 1 : 0;
     if (!watched && (!awaited || interest.pingFreeTicks-- > 0)) {
       return;
     }
