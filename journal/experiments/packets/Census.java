@@ -40,6 +40,7 @@ public final class Census {
 
   void run() {
     open();
+    System.err.println("The cluster is ready after " + fleet.scheduler.millis() + " virtual ms.");
     counts.clear();
     fleet.scheduler.runFor(2_000);
     print("An idle node, each second", 2.0 * NODES);
@@ -160,6 +161,7 @@ public final class Census {
           yield kind + " request";
         }
         case RESPONSE -> requests.remove(packet.getId()) + " response";
+        case INCREMENT -> packet.getIncrement().getProxied() ? "position, to a proxy" : "position, to a voter";
         case PING -> packet.getPing().getSample() ? "ping, sampled" : "ping";
         case PONG -> packet.getPong().getSample() ? "pong, sampled" : "pong";
         default -> packet.getBodyCase().toString();

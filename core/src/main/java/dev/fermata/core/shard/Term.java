@@ -22,6 +22,10 @@ import java.util.function.LongSupplier;
 /**
  * Proposes one leader's commands to the shard's log. It stamps each with shard time (the clock that
  * the shard's leaders carry through the log), and batches those that are not urgent.
+ *
+ * <p>Work that is not urgent waits in a window, which the next command to be sent closes. Each kind
+ * of work has its own longest wait. While urgent commands keep coming, all kinds wait longer: see
+ * {@link PiggybackForecast}.
  */
 final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
@@ -35,8 +39,11 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private final ShardClock shardClock;
   private final LongSupplier clock;
   private final List<Proposal> batched = new ArrayList<>();
+  private final List<Runnable> unconfirmed = new ArrayList<>();
+  private final PiggybackForecast forecast;
   private Loop.Timer windowTimer = () -> {};
   private long windowClosesAtMillis = CLOSED;
+  private boolean windowRestsOnForecast;
 
   private long lastStamp;
   private boolean over;
@@ -48,6 +55,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     this.shardClock = shard.clock;
     this.clock = shardClock.lead(log.quietMillis());
     this.lastStamp = clock.getAsLong();
+    this.forecast = new PiggybackForecast(loop.timings().shard(), loop.millis());
   }
 
   @Override
@@ -70,6 +78,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   }
 
   private void propose(Command.Builder command, Consumer<Object> applied) {
+    forecast.onUrgentCommand(loop.millis());
     proposeBatchNow();
     send(stamp(command), applied);
   }
@@ -85,34 +94,81 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   @Override
   public long proposeBatched(HomeCommand command, Consumer<HomeResponse> applied) {
     var stamped = Command.newBuilder().setHome(command);
-    batch(stamped, result -> applied.accept((HomeResponse) result));
+    batch(stamped, applied, loop.timings().shard().batchWindowMillis);
     return stamped.getTime();
   }
 
   @Override
-  public void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
-    batch(Command.newBuilder().setSpace(command), result -> applied.accept((Verdict) result));
+  public void proposeLazily(HomeCommand command, Consumer<HomeResponse> applied) {
+    batch(Command.newBuilder().setHome(command), applied, 0);
   }
 
-  private void batch(Command.Builder command, Consumer<Object> applied) {
-    batched.add(new Proposal(stamp(command), applied));
-    closeWindowWithin(loop.timings().shard().batchWindowMillis);
+  @Override
+  public void proposeBatched(SpaceCommand command, Consumer<Verdict> applied) {
+    long millis = loop.timings().shard().batchWindowMillis;
+    batch(Command.newBuilder().setSpace(command), applied, millis);
   }
 
   @Override
   public void proposeWithNext(SpaceCommand command, Consumer<Verdict> applied) {
-    var stamped = stamp(Command.newBuilder().setSpace(command));
-    batched.add(new Proposal(stamped, result -> applied.accept((Verdict) result)));
-    closeWindowWithin(loop.timings().shard().longBatchWindowMillis);
+    long millis = loop.timings().shard().longBatchWindowMillis;
+    batch(Command.newBuilder().setSpace(command), applied, millis);
   }
 
-  private void closeWindowWithin(long millis) {
-    long closesAtMillis = loop.millis() + millis;
-    if (closesAtMillis < windowClosesAtMillis) {
-      windowClosesAtMillis = closesAtMillis;
-      windowTimer.cancel();
-      windowTimer = loop.after(millis, this::proposeBatchNow);
+  @SuppressWarnings("unchecked") // Each kind of command has its own type of result.
+  private <R> void batch(Command.Builder command, Consumer<R> applied, long windowMillis) {
+    batched.add(new Proposal(stamp(command), (Consumer<Object>) applied));
+    closeWindowWithin(windowMillis);
+  }
+
+  /**
+   * A command that is sent after this call and then applied confirms as much as a ping does: a
+   * majority has accepted it in this term, and all that was committed before it has been applied.
+   */
+  @Override
+  public void confirmLazily(Runnable confirmed) {
+    unconfirmed.add(confirmed);
+    closeWindowWithin(0);
+  }
+
+  private void closeWindowWithin(long windowMillis) {
+    long now = loop.millis();
+    long millis = windowMillis;
+    if (forecast.isWorthWaiting(now)) {
+      millis = Math.max(millis, loop.timings().shard().piggybackMillis);
+      windowRestsOnForecast = true;
     }
+    if (millis == 0) {
+      stopWaiting();
+    } else if (now + millis < windowClosesAtMillis) {
+      windowClosesAtMillis = now + millis;
+      windowTimer.cancel();
+      windowTimer = loop.after(millis, this::stopWaiting);
+    }
+  }
+
+  private void stopWaiting() {
+    if (windowRestsOnForecast) {
+      windowRestsOnForecast = false;
+      forecast.onTimeout(loop.millis());
+    }
+    proposeBatchNow();
+    closeWindow().forEach(this::confirm);
+  }
+
+  /** Returns the confirmations that waited in it. */
+  private List<Runnable> closeWindow() {
+    if (windowRestsOnForecast) {
+      windowRestsOnForecast = false;
+      forecast.onPiggybacked();
+    }
+    if (windowClosesAtMillis != CLOSED) {
+      windowClosesAtMillis = CLOSED;
+      windowTimer.cancel();
+    }
+    var waited = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    return waited;
   }
 
   @Override
@@ -128,28 +184,26 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   @Override
   public void proposeBatchNow() {
-    if (batched.isEmpty()) {
-      return;
-    }
-    windowTimer.cancel();
-    windowClosesAtMillis = CLOSED;
     batched.forEach(proposal -> send(proposal.command, proposal.applied));
     batched.clear();
   }
 
   private void send(Command.Builder command, Consumer<Object> applied) {
+    var confirmations = closeWindow();
     if (over) {
       return;
     }
     lastStamp = command.getTime();
     // A shard split calls end() although this node stays the Raft leader. Proposals made before
-    // that
-    // are still applied, but their callbacks must not run.
+    // that are still applied, but their callbacks must not run.
     log.propose(
         command.build(),
         result -> {
           if (!over) {
             applied.accept(result);
+          }
+          for (int i = 0; i < confirmations.size() && !over; i++) {
+            confirmations.get(i).run();
           }
         });
   }

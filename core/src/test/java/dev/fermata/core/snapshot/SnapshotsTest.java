@@ -287,6 +287,7 @@ class SnapshotsTest {
     for (int least : List.of(6, 7, 11)) {
       rig.snapshots.verify(
           List.of(Messages.atLeast(least, Messages.pattern("money/a1", "{}"))),
+          false,
           stale -> answers.add(least + (stale.isEmpty() ? " holds" : " is stale")),
           Assertions::fail);
     }

@@ -111,9 +111,10 @@ public final class Snapshots {
    * single shard are first checked without fetching one: if they are true whichever of the shard's
    * holds commit, they are true at the latest position.
    *
+   * @param lazy whether a busy shard may delay the check a little, to save packets
    * @return a task that cancels the check
    */
-  public Runnable verify(List<Claim> claims, Consumer<List<Claim>> stale, Runnable tooCostly) {
+  public Runnable verify(List<Claim> claims, boolean lazy, Consumer<List<Claim>> stale, Runnable tooCostly) {
     var shards = new ShardRequests(router, loop);
     int shard = onlyShardOf(claims);
     Runnable atPosition = () -> check(shards, claims, (_, found) -> stale.accept(found), tooCostly);
@@ -124,7 +125,7 @@ public final class Snapshots {
     shards.track(
         router.askSpace(
             shard,
-            SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims)),
+            SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims).setLazy(lazy)),
             0,
             response -> {
               var checked = response.getChecked();

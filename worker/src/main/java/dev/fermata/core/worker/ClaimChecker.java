@@ -66,7 +66,10 @@ final class ClaimChecker {
     this.loop = loop;
   }
 
-  void check(Purpose purpose, List<Claim> claims, Consumer<Finding> then) {
+  /**
+   * @param lazy see {@link Snapshots#verify}
+   */
+  void check(Purpose purpose, List<Claim> claims, boolean lazy, Consumer<Finding> then) {
     inCheck = claims;
     Consumer<Finding> found =
         finding -> {
@@ -81,7 +84,7 @@ final class ClaimChecker {
       cancel = snapshots.check(claims, (at, stale) -> judgeForTimers(at, stale, found), tooCostly);
     } else {
       var none = Position.getDefaultInstance();
-      cancel = snapshots.verify(claims, stale -> found.accept(finding(none, stale)), tooCostly);
+      cancel = snapshots.verify(claims, lazy, stale -> found.accept(finding(none, stale)), tooCostly);
     }
   }
 

@@ -47,6 +47,11 @@ final class HomeLink {
     return phase;
   }
 
+  /** Whether the run came with its start, and has appended nothing yet. */
+  boolean isAtItsStart() {
+    return startNonce != 0;
+  }
+
   /** The size of the append that is not answered yet, or 0. */
   int appendingBytes() {
     return appendingBytes;

@@ -74,7 +74,7 @@ record RunStops(Run run) {
               case ClaimChecker.TooCostly _ -> retryUnchecked.run();
             }
           };
-      run.checker.check(Purpose.EFFECT, claims, run.then(judge));
+      run.checker.check(Purpose.EFFECT, claims, false, run.then(judge));
     }
   }
 

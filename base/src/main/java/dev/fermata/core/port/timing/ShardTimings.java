@@ -40,6 +40,12 @@ public final class ShardTimings extends TimingGroup {
    */
   public final long longBatchWindowMillis = vary(100);
 
+  /** How long work that is not urgent waits for an urgent entry, while those keep coming. */
+  public final long piggybackMillis = vary(40);
+
+  /** For how long no such work waits, once too many of those waits have been in vain. */
+  public final long piggybackPauseMillis = vary(3_000);
+
   /**
    * The most shard time that a restart of all replicas can lose, beyond the time they were down.
    */

@@ -28,7 +28,7 @@ class BatchedSettlesTest {
   @Test
   void aCheckSendsTheSettleThatItNeeds() {
     var answers = new ArrayList<List<Claim>>();
-    rig.snapshots.verify(List.of(Messages.atLeast(1, ANY)), answers::add, () -> {});
+    rig.snapshots.verify(List.of(Messages.atLeast(1, ANY)), false, answers::add, () -> {});
     rig.loop.runFor(20);
     assertThat(answers).containsExactly(List.of());
   }

@@ -20,6 +20,11 @@ public interface HomeLog {
    */
   long proposeBatched(HomeCommand command, Consumer<HomeResponse> applied);
 
+  /** Proposes a command at once, unless an urgent one whose write it can share is likely soon. */
+  default void proposeLazily(HomeCommand command, Consumer<HomeResponse> applied) {
+    propose(command, applied);
+  }
+
   /**
    * Calls back once a quorum has confirmed that this replica still led after the call, as in Raft's
    * read index.

@@ -354,7 +354,7 @@ final class SnapshotReader {
    * Checks claims without a position. Each claim must be true, or false, whichever holds commit.
    * Otherwise the answer is "held up".
    */
-  private Checked checkNow(Check check) {
+  Checked checkNow(Check check) {
     timestampCache.checkedNow(check);
     var checked = Checked.newBuilder();
     for (int i = 0; i < check.getClaimsCount(); i++) {

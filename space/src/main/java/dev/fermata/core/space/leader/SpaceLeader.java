@@ -6,6 +6,7 @@ import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.Sequencer;
 import dev.fermata.core.rpc.Router;
 import dev.fermata.core.schema.ChannelId;
+import dev.fermata.core.schema.Check;
 import dev.fermata.core.schema.Checked;
 import dev.fermata.core.schema.Find;
 import dev.fermata.core.schema.Found;
@@ -53,6 +54,11 @@ public final class SpaceLeader {
     }
 
     void confirm(Runnable confirmed);
+
+    /** Like {@link #confirm}, but sends no pings if an entry is likely to leave soon. */
+    default void confirmLazily(Runnable confirmed) {
+      confirm(confirmed);
+    }
   }
 
   /** A hold that has ended, or only a share of one. */
@@ -176,7 +182,7 @@ public final class SpaceLeader {
     switch (request.getKindCase()) {
       case FIND -> find(request, reply);
       case CHECK ->
-          snapshotReader.check(
+          check(
               request.getCheck(),
               it -> reply.accept(SpaceResponse.newBuilder().setChecked(it).build()));
       case READ ->
@@ -218,6 +224,14 @@ public final class SpaceLeader {
       case SETTLE ->
           settle(request.getSettle(), () -> reply.accept(SpaceResponse.getDefaultInstance()));
       case KIND_NOT_SET -> reply.accept(SpaceResponse.getDefaultInstance());
+    }
+  }
+
+  private void check(Check check, Consumer<Checked> reply) {
+    if (check.getLazy() && !check.hasPosition()) {
+      host.confirmLazily(() -> reply.accept(snapshotReader.checkNow(check)));
+    } else {
+      snapshotReader.check(check, reply);
     }
   }
 
