@@ -141,8 +141,7 @@ public final class Census {
 
   /** The messages that one lane sends one node at one moment share a write, which counts for the first. */
   void count(String from, String to, Packet packet) {
-    var loops = fleet.node(from).loops();
-    int lane = loops.get(0).currentTask() != 0 ? 0 : 1;
+    int lane = (packet.hasRequest() ? packet.getReplyLane() : packet.getGroup() + packet.getLane() + packet.getWorker()) % 2;
     Long last = lastWrite.put(from + "/" + lane + "/" + to, fleet.scheduler.micros());
     var row = counts.computeIfAbsent(kindOf(packet), _ -> new long[2]);
     row[0]++;
@@ -181,9 +180,11 @@ public final class Census {
       var kinds = new TreeSet<String>();
       for (var bytes : entry.getCommandsList()) {
         var command = Command.parseFrom(bytes);
+        var it = command.getHome().getAppend();
+        if (command.getHome().hasAppend()) kinds.add(it.hasAttempt() ? "an attempt" : it.getStartNonce() != 0 ? "a first append" : "a park");
         kinds.add("" + (command.hasHome() ? command.getHome().getKindCase() : command.getSpace().getKindCase()));
       }
-      var cause = List.of("DECIDE", "PREPARE", "APPEND", "START", "INPUT", "SETTLE").stream().filter(kinds::contains).findFirst();
+      var cause = List.of("DECIDE", "PREPARE", "a park", "a first append", "an attempt", "START", "INPUT", "SETTLE").stream().filter(kinds::contains).findFirst();
       counts.computeIfAbsent("~entries with " + cause.orElse("others"), _ -> new long[2])[0]++;
     }
     return append.getEntriesCount() > 0 ? "APPEND" : "APPEND, empty";

@@ -162,7 +162,7 @@ public final class Lane implements Network.Receiver {
             grants,
             nodeState.settings().speculateAfter());
     var feed = new ChangeFeed(router, loop, scheduler, positions);
-    var refresher = new ViewRefresher(currentView::await);
+    var refresher = new ViewRefresher(currentView::awaitLazily);
     BiFunction<Party, Snapshots, ClientService> serviceFor =
         (party, reads) ->
             new ClientService(

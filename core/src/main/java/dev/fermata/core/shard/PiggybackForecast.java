@@ -11,8 +11,8 @@ import dev.fermata.core.port.timing.ShardTimings;
  * out, nothing waits for a while.
  */
 final class PiggybackForecast {
-  /** So many mean gaps must fit in a wait. With random arrivals, 95% of the waits then succeed. */
-  private static final int GAPS_IN_A_WAIT = 3;
+  /** A silence of this many mean gaps shows that the rate has fallen. */
+  private static final int GAPS_IN_A_SILENCE = 3;
 
   /** The weight of the latest gap in the moving average. */
   private static final double WEIGHT = 1 / 16.0;
@@ -36,14 +36,15 @@ final class PiggybackForecast {
   }
 
   boolean isWorthWaiting(long nowMillis) {
-    return nowMillis >= pausedUntilMillis
-        && nowMillis - urgentAtMillis < timings.piggybackMillis
-        && GAPS_IN_A_WAIT * meanGapMillis <= timings.piggybackMillis;
+    double silenceMillis = (double) (nowMillis - urgentAtMillis);
+    double gapMillis = Math.max(meanGapMillis, silenceMillis / GAPS_IN_A_SILENCE);
+    return nowMillis >= pausedUntilMillis && gapMillis * timings.piggybackPerSecond <= 1_000;
   }
 
   /** The commands of one millisecond probably share an entry, and so count once. */
   void onUrgentCommand(long nowMillis) {
-    long gapMillis = Math.min(nowMillis - urgentAtMillis, GAPS_IN_A_WAIT * timings.piggybackMillis);
+    long gapMillis =
+        Math.min(nowMillis - urgentAtMillis, GAPS_IN_A_SILENCE * timings.piggybackMillis);
     if (gapMillis > 0) {
       meanGapMillis += WEIGHT * (gapMillis - meanGapMillis);
       urgentAtMillis = nowMillis;

@@ -107,7 +107,8 @@ public final class Transport {
               counters);
       for (var other : loops) {
         int index = mailboxes.size();
-        mailboxes.add(new LaneMailbox(other, (from, it) -> endpoint(index).receiver.receive(from, it)));
+        mailboxes.add(
+            new LaneMailbox(other, (from, it) -> endpoint(index).receiver.receive(from, it)));
         outboxes.add(new LaneMailbox(other, (to, it) -> endpoint(index).links.send(to, it, false)));
       }
     }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.port.Network;
 import dev.fermata.core.schema.Gossip;
 import dev.fermata.core.schema.Hello;
 import dev.fermata.core.schema.Packet;
+import dev.fermata.core.schema.Response;
 import dev.fermata.node.transport.Peer.Arrival;
 import dev.fermata.node.transport.Peer.Loss;
 import io.netty.buffer.ByteBufUtil;
@@ -110,6 +112,20 @@ class TransportTest {
       }
       Thread.sleep(10);
     }
+  }
+
+  /** The two lanes' links would otherwise each carry one direction, and acknowledge it apart. */
+  @Test
+  void aResponseReturnsByTheLinkOfTheLaneThatAsked() throws Exception {
+    a.send("b", packet(1, 1));
+    b.arrivals.take();
+    var response = packet(0, 1).toBuilder().setResponse(Response.getDefaultInstance()).build();
+    b.on(1, network -> network.send("a", response));
+    assertThat(a.arrivals.take()).isEqualTo(new Arrival("b", 0, response));
+
+    var ownTraffic = new CompletableFuture<Network.Traffic>();
+    b.on(1, network -> ownTraffic.complete(network.takeTraffic("a")));
+    assertThat(ownTraffic.get()).isEqualTo(Network.Traffic.NONE);
   }
 
   private static Packet batched(Packet packet) {

@@ -27,18 +27,24 @@ public final class CurrentView {
    * Calls back once the view has all that had returned at this call. Callers bound their number.
    */
   public void await(Runnable then) {
-    positions.next(
-        position -> {
-          if (position.getTerm() == fetchedInEpoch) {
-            then.run();
-            return;
-          }
-          ControlRequests.refresh(
-              router,
-              () -> {
-                fetchedInEpoch = position.getTerm();
-                then.run();
-              });
+    positions.next(position -> fetchIfOlderThan(position, then));
+  }
+
+  /** The same for a start, which may wait a little in a busy cluster. */
+  public void awaitLazily(Runnable then) {
+    positions.nextLazily(position -> fetchIfOlderThan(position, then));
+  }
+
+  private void fetchIfOlderThan(Position position, Runnable then) {
+    if (position.getTerm() == fetchedInEpoch) {
+      then.run();
+      return;
+    }
+    ControlRequests.refresh(
+        router,
+        () -> {
+          fetchedInEpoch = position.getTerm();
+          then.run();
         });
   }
 

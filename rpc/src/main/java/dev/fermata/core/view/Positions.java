@@ -67,6 +67,11 @@ public final class Positions implements Sequencer {
   private Position highest = Position.getDefaultInstance();
 
   private boolean sendIsDue;
+
+  /** How many of those that are gathering can still wait, until the timer fires. */
+  private int lazyAskers;
+
+  private Loop.Timer lazyTimer = () -> {};
   private boolean refreshing;
 
   public Positions(Router router, Loop loop, CounterReplica own) {
@@ -97,6 +102,24 @@ public final class Positions implements Sequencer {
     gathering.add(askerForOne(then));
     if (inFlight.isEmpty() || proxies.choose(router.view()) != null) {
       sendSoon();
+    }
+  }
+
+  /** Like {@link #nextBatched}, but waits a little for another caller, rather than load a proxy. */
+  void nextLazily(Consumer<Position> then) {
+    if (proxies.choose(router.view()) == null) {
+      nextBatched(then);
+      return;
+    }
+    gathering.add(askerForOne(then));
+    if (lazyAskers++ == 0) {
+      lazyTimer =
+          loop.after(
+              loop.timings().control().lazyPositionMillis,
+              () -> {
+                lazyAskers = 0;
+                sendSoon();
+              });
     }
   }
 
@@ -176,9 +199,11 @@ public final class Positions implements Sequencer {
   }
 
   private void send() {
-    if (gathering.isEmpty() || inFlight.size() == MAX_IN_FLIGHT) {
+    if (gathering.size() <= lazyAskers || inFlight.size() == MAX_IN_FLIGHT) {
       return;
     }
+    lazyAskers = 0;
+    lazyTimer.cancel();
     var batch = new Batch(nextId++, gathering);
     gathering = new ArrayList<>();
     inFlight.put(batch.id, batch);

@@ -3,6 +3,7 @@ package dev.fermata.core.view;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Position;
 import dev.fermata.core.schema.View;
 import java.util.List;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * A proxy combines the requests of many lanes. That costs a round trip, so it is used only while
  * the counter is busy: each voter would otherwise get a packet for nearly every commit of the
  * cluster. A lane sees how busy the counter is from the positions that it gets.
+ *
+ * <p>A request is served by the proxy's lane of the same number, and each such lane keeps asking
+ * all voters, however few requests it has. So the lanes of one number share as few proxies as the
+ * counter's rate allows.
  */
 final class ProxyChooser {
   /** A proxy gets this many times the usual wait, before the lane asks all voters itself. */
@@ -21,13 +26,21 @@ final class ProxyChooser {
   /** How much the latest wait counts in the moving average. */
   private static final double WEIGHT = 0.05;
 
+  /** How many positions a second one lane of a proxy is to serve. */
+  private static final int POSITIONS_FOR_A_LANE = 4_000;
+
   private final String self;
+  private final int lane;
+  private final int spread;
   private final Loop loop;
   private final ControlTimings timings;
 
   private View view = View.getDefaultInstance();
   private List<String> proxies = List.of();
+  private int lanes = 1;
   private int turn;
+  private long lateAtMillis;
+  private double perSecond;
 
   private Position windowStart = Position.getDefaultInstance();
   private long windowStartMillis;
@@ -38,7 +51,8 @@ final class ProxyChooser {
     this.self = self;
     this.loop = loop;
     this.timings = loop.timings().control();
-    this.turn = Groups.shardOf(self, Integer.MAX_VALUE) + lane; // Spreads lanes over the proxies.
+    this.lane = lane;
+    this.spread = Groups.shardOf(self, Integer.MAX_VALUE);
   }
 
   /** The voter to ask, or null if the lane should ask them all. */
@@ -49,6 +63,7 @@ final class ProxyChooser {
     if (view != newest) {
       view = newest;
       proxies = proxiesIn(newest);
+      lanes = Math.max(1, Views.node(newest, self).map(NodeInfo::getLanes).orElse(1));
     }
     return current();
   }
@@ -63,6 +78,7 @@ final class ProxyChooser {
   void onLate(String proxy) {
     if (proxy.equals(current())) {
       turn++;
+      lateAtMillis = loop.millis();
     }
   }
 
@@ -74,15 +90,23 @@ final class ProxyChooser {
       return;
     }
     if (reached.getTerm() == windowStart.getTerm()) {
-      double perSecond = 1_000.0 * (reached.getCounter() - windowStart.getCounter()) / millis;
+      perSecond = 1_000.0 * (reached.getCounter() - windowStart.getCounter()) / millis;
       counterIsBusy = perSecond >= timings.busyCounterPerSecond;
+    }
+    if (loop.millis() - lateAtMillis >= timings.avoidProxyMillis) {
+      turn = 0;
     }
     windowStart = reached;
     windowStartMillis = loop.millis();
   }
 
   private @Nullable String current() {
-    return proxies.isEmpty() ? null : proxies.get(Math.floorMod(turn, proxies.size()));
+    if (proxies.isEmpty()) {
+      return null;
+    }
+    long wanted = (long) Math.ceil(perSecond / POSITIONS_FOR_A_LANE / lanes);
+    int shared = Math.clamp(wanted, 1, proxies.size());
+    return proxies.get(Math.floorMod(lane * shared + spread % shared + turn, proxies.size()));
   }
 
   /** A voter uses no proxy. The control leader is none, since it has every node's heartbeats. */

@@ -114,7 +114,8 @@ public final class Snapshots {
    * @param lazy whether a busy shard may delay the check a little, to save packets
    * @return a task that cancels the check
    */
-  public Runnable verify(List<Claim> claims, boolean lazy, Consumer<List<Claim>> stale, Runnable tooCostly) {
+  public Runnable verify(
+      List<Claim> claims, boolean lazy, Consumer<List<Claim>> stale, Runnable tooCostly) {
     var shards = new ShardRequests(router, loop);
     int shard = onlyShardOf(claims);
     Runnable atPosition = () -> check(shards, claims, (_, found) -> stale.accept(found), tooCostly);
@@ -125,7 +126,8 @@ public final class Snapshots {
     shards.track(
         router.askSpace(
             shard,
-            SpaceRequest.newBuilder().setCheck(Check.newBuilder().addAllClaims(claims).setLazy(lazy)),
+            SpaceRequest.newBuilder()
+                .setCheck(Check.newBuilder().addAllClaims(claims).setLazy(lazy)),
             0,
             response -> {
               var checked = response.getChecked();

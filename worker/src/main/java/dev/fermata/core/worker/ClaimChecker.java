@@ -84,7 +84,8 @@ final class ClaimChecker {
       cancel = snapshots.check(claims, (at, stale) -> judgeForTimers(at, stale, found), tooCostly);
     } else {
       var none = Position.getDefaultInstance();
-      cancel = snapshots.verify(claims, lazy, stale -> found.accept(finding(none, stale)), tooCostly);
+      cancel =
+          snapshots.verify(claims, lazy, stale -> found.accept(finding(none, stale)), tooCostly);
     }
   }
 

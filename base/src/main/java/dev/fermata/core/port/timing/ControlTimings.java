@@ -53,6 +53,12 @@ public final class ControlTimings extends TimingGroup {
   /** The shortest wait for a proxy, after which a lane asks all voters. */
   public final long minProxyPatienceMillis = vary(10);
 
+  /** For how long a lane avoids a proxy that was late. */
+  public final long avoidProxyMillis = vary(5_000);
+
+  /** How long a start's request to a proxy waits for another that it can share. */
+  public final long lazyPositionMillis = vary(15);
+
   /** A heartbeat is a long poll: it is answered when the view changes, or else after this long. */
   public final long heartbeatTicks = vary(5);
 

@@ -43,6 +43,9 @@ public final class ShardTimings extends TimingGroup {
   /** How long work that is not urgent waits for an urgent entry, while those keep coming. */
   public final long piggybackMillis = vary(40);
 
+  /** From how many urgent entries a second it does. 95% of the waits then end in such an entry. */
+  public final long piggybackPerSecond = threshold(75);
+
   /** For how long no such work waits, once too many of those waits have been in vain. */
   public final long piggybackPauseMillis = vary(3_000);
 

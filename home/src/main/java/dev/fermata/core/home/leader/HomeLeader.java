@@ -576,8 +576,8 @@ public final class HomeLeader implements Home.Listener {
       homeMetrics.attempted(append);
       // It waits for its decision, so that both share a replicated write.
       homeLog.proposeBatched(command, then);
-    } else if (append.getStartNonce() != 0 && append.getParked()) {
-      homeLog.proposeLazily(command, then); // It is a new workflow's, whose start may wait too.
+    } else if (LazyAppends.mayWait(append)) {
+      homeLog.proposeLazily(command, then);
     } else {
       homeLog.propose(command, then);
     }

@@ -27,7 +27,10 @@ class RandomTimingsTest {
     // A threshold of load is only drawn low, since no simulated run reaches its production value.
     assertThat(neverAbove)
         .containsExactly(
-            "control.busyCounterPerSecond", "raft.emptyAppendGapMillis", "rpc.hotChannelPerSecond");
+            "control.busyCounterPerSecond",
+            "raft.emptyAppendGapMillis",
+            "rpc.hotChannelPerSecond",
+            "shard.piggybackPerSecond");
   }
 
   @Test
