@@ -36,7 +36,10 @@ def cores(folder, began, ended):
             lanes = [(it - a["threads"].get(name, 0)) / ticks for name, it in b["threads"].items() if name.startswith("lane")]
             own = (sum(b["process"]) - sum(a["process"])) / ticks
             yield {"process": own, "rest": user + nice + system + irq + soft - own, "idle": idle + disk, "stolen": stolen,
-                   "lanes": sum(lanes), "busiest lane": max(lanes, default=0)}
+                   "lanes": sum(lanes), "busiest lane": max(lanes, default=0),
+                   "packets/s": 100 * (b["metrics"].get("packets_sent_total", 0) - a["metrics"].get("packets_sent_total", 0)) / ticks
+                   if a["metrics"] and b["metrics"] else 0,
+                   **{name + "/s": 100 * (it - a["tcp"][name]) / ticks for name, it in b.get("tcp", {}).items()}}
 
 
 def report(name, began, ended):

@@ -44,10 +44,16 @@ def metrics(url: str) -> Counter[str]:
     return values
 
 
+def segments() -> dict[str, int]:
+    """The machine's counts of TCP segments, which include the bare acknowledgements that a node does not see."""
+    names, counts = (it.split()[1:] for it in Path("/proc/net/snmp").read_text().splitlines() if it.startswith("Tcp:"))
+    return {name: int(count) for name, count in zip(names, counts) if name in ("InSegs", "RetransSegs")}
+
+
 pid, url = sys.argv[1:]
 while True:
     process = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     machine = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
     print(json.dumps({"at": time.time(), "machine": machine, "process": [int(it) for it in process[11:13]],
-                      "threads": ticks_by_thread(pid), "metrics": metrics(url)}), flush=True)
+                      "threads": ticks_by_thread(pid), "metrics": metrics(url), "tcp": segments()}), flush=True)
     time.sleep(2)
