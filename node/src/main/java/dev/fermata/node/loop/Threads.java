@@ -61,7 +61,9 @@ public final class Threads implements AutoCloseable {
     first.execute(() -> first.every(BatchWindow.SAMPLE_INTERVAL_MILLIS, batchWindow::sample));
   }
 
-  /** The thread that accepts HTTP connections and assigns them to the lanes. */
+  /**
+   * The thread that accepts the connections of clients and peers, and assigns them to the lanes.
+   */
   public EventLoop acceptor() {
     return acceptor.next();
   }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -51,11 +52,11 @@ final class Sockets {
     this.security = security;
   }
 
-  void listen(LaneLoop loop, int port, Supplier<ChannelHandler> handshake) throws IOException {
+  void listen(EventLoop thread, int port, Supplier<ChannelHandler> handshake) throws IOException {
     var bound =
         new ServerBootstrap()
-            .group(loop.thread())
-            .channelFactory(Netty.listeners(loop.thread()))
+            .group(thread)
+            .channelFactory(Netty.listeners(thread))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, COUNT_EVERY_BYTE)

@@ -8,6 +8,7 @@ import dev.fermata.node.loop.LaneLoop;
 import dev.fermata.node.loop.Threads;
 import dev.fermata.node.security.Security;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class Transport {
         public void linkLost(String node) {}
       };
 
+  private final EventLoop acceptor;
   private final Lanes lanes;
   private final Directory directory;
   private final Sockets sockets;
@@ -43,6 +45,7 @@ public final class Transport {
       Directory directory,
       InetAddress own,
       @Nullable Security security) {
+    this.acceptor = threads.acceptor();
     this.lanes = lanes;
     this.directory = directory;
     this.sockets = new Sockets(own, security);
@@ -59,9 +62,13 @@ public final class Transport {
     return counters;
   }
 
+  /**
+   * Handshakes do not run on a lane. They would take several turns of it, so a node that is late
+   * could keep the links that it has, and yet make no new one within the dialler's timeout.
+   */
   public void listen(int port) throws IOException {
     sockets.listen(
-        endpoint(0).loop, port, () -> new InboundHandshake(directory, sockets, this::moveToLane));
+        acceptor, port, () -> new InboundHandshake(directory, sockets, this::moveToLane));
   }
 
   /** Moves a connection to the thread of the lane that matches the caller's. */

@@ -192,6 +192,22 @@ class TransportTest {
   }
 
   @Test
+  void aLaneThatReplaysItsLogKeepsNoOtherFromMakingLinks() throws Exception {
+    var replay = new CompletableFuture<Boolean>();
+    b.on(0, _ -> replay.join());
+    try {
+      Arrival first = null;
+      for (int tries = 0; first == null && tries < 100; tries++) {
+        a.on(1, network -> network.send("b", packet(1, 1)));
+        first = b.arrivals.poll(200, MILLISECONDS);
+      }
+      assertThat(first).isEqualTo(new Arrival("a", 1, packet(1, 1)));
+    } finally {
+      replay.complete(true);
+    }
+  }
+
+  @Test
   void aNodeThatGreetsAndThenFallsSilentIsGivenUp() throws Exception {
     try (var frozen = new ServerSocket(0)) {
       var address = new Address("127.0.0.1", frozen.getLocalPort());
