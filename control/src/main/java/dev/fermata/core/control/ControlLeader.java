@@ -37,12 +37,14 @@ final class ControlLeader implements Server {
   private final AutoSplitter splitter;
   private final Loop loop;
   private final ShardLoads loads = new ShardLoads();
+  private final MachineSpeeds speeds = new MachineSpeeds();
   private final Loop.Timer ticker;
   private final Map<String, PermitDesk> permitDesks = new HashMap<>();
   private final long electedAtMillis;
   private View view;
   private Map<Integer, String> actingLeaders = Map.of();
   private List<OpenRequest> edits = new ArrayList<>();
+  private Strain strain = Strain.NONE;
   private long tickedAtMillis;
   private long judgedAtMillis;
   private boolean revising;
@@ -185,8 +187,13 @@ final class ControlLeader implements Server {
     if (now - judgedAtMillis >= loop.timings().control().heartbeatMillis) {
       judgedAtMillis = now;
       heartbeats.starts().forEach(outliers::onProcess);
-      planIsDue |= outliers.judge(heartbeats.measurements(), view);
-      weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
+      strain = heartbeats.strain();
+      planIsDue |= outliers.judge(heartbeats.measurements(), view, strain);
+      // What is measured under strain is forgotten, so that nothing moves for it later either.
+      speeds.observe(strain == Strain.NONE ? heartbeats.stealPermille() : Map.of());
+      if (strain != Strain.RECOVERING) {
+        weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
+      }
       planIsDue |= weightsAreDue || isSplitterDue();
       actingLeaders = heartbeats.leaders();
       for (int group = 0; group < view.getGroupsCount(); group++) {
@@ -220,7 +227,8 @@ final class ControlLeader implements Server {
     edits = new ArrayList<>();
     splitter.enterInto(draft, loop.millis());
     var planner =
-        new RebalancePlanner(draft, heartbeats, heartbeats::isLeaderless, outliers::staysSlow);
+        new RebalancePlanner(
+            draft, heartbeats, heartbeats::isLeaderless, outliers::staysSlow, speeds::slowdown);
     if (heartbeats.expectsMoreNodes()) {
       planner.repair();
     } else {

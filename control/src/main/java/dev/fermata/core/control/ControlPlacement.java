@@ -136,6 +136,7 @@ final class ControlPlacement {
   private Stream<List<String>> shardsBut(int except, Function<GroupInfo, List<String>> voters) {
     return IntStream.range(Groups.ofShard(0), draft.groups().size())
         .filter(group -> group != except && !draft.isPending(group))
-        .mapToObj(group -> voters.apply(draft.group(group)));
+        .mapToObj(group -> voters.apply(draft.group(group)))
+        .filter(not(List::isEmpty)); // The first view is built a shard at a time.
   }
 }

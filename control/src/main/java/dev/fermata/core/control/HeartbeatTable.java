@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     List<Measurement> measurements = List.of();
     Map<Integer, Integer> requestRates = Map.of();
     Map<Integer, Long> stateBytes = Map.of();
+    OptionalInt stealPermille = OptionalInt.empty();
+    boolean recovering;
     long spareBytes;
     long start;
     long version;
@@ -124,6 +127,11 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     var entry = entries.get(heartbeat.getNode().getId());
     if (entry != null) {
       entry.measurements = heartbeat.getMeasurementsList();
+      entry.stealPermille =
+          heartbeat.hasStealPermille()
+              ? OptionalInt.of(heartbeat.getStealPermille())
+              : OptionalInt.empty();
+      entry.recovering = heartbeat.getRecovering();
       entry.freshTicks = heartbeat.getNode().getWarming() ? 0 : timings.downTicks;
     }
   }
@@ -148,6 +156,30 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
           }
         });
     return reports;
+  }
+
+  /** What the hosts take of those nodes, as far as they have said. */
+  Map<String, Integer> stealPermille() {
+    var steal = new HashMap<String, Integer>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.freshTicks > 0) {
+            entry.stealPermille.ifPresent(permille -> steal.put(id, permille));
+          }
+        });
+    return steal;
+  }
+
+  /** Only nodes that lead show an overload, since most of a large cluster may have little to do. */
+  Strain strain() {
+    var heard = entries.values().stream().filter(it -> it.isUp() && it.node != null).toList();
+    if (2 * heard.stream().filter(it -> it.recovering).count() > heard.size()) {
+      return Strain.RECOVERING;
+    }
+    var leaders = heard.stream().filter(it -> !it.requestRates.isEmpty()).toList();
+    long behind = leaders.stream().filter(it -> OutlierDetector.isBehind(it.measurements)).count();
+    // One node that is behind may be sick, even if no other leads.
+    return behind > 1 && 2 * behind > leaders.size() ? Strain.OVERLOADED : Strain.NONE;
   }
 
   /** The request rate of each group below {@code groups}, as its leader last reported it. */

@@ -24,18 +24,26 @@ public final class InitialView {
 
     var draft = new ViewBuilder(blank.build());
     var layout = new ReplicaLayout(draft);
-    // Shards come first, so that they fall on the same sets of nodes again and again. A node then
-    // replicates with two others, and its shards share their writes. They are dealt lane by lane,
-    // so that keeping the nodes even keeps each of their lanes even too.
+    // Shards come first, so that they can fall on the same sets of nodes again and again: see
+    // ReplicaLayout. They are dealt lane by lane, so that keeping the nodes even keeps each of
+    // their lanes even too.
     var holder = nodes.stream().filter(ViewBuilder::takesReplicas).findFirst().orElseThrow();
-    IntStream.range(0, shards)
-        .mapToObj(Groups::ofShard)
-        .sorted(comparingInt(group -> draft.laneOf(group, holder.getId())))
-        .forEach(group -> layout.want(group, lightest(layout, group)));
+    var order =
+        IntStream.range(0, shards)
+            .mapToObj(Groups::ofShard)
+            .sorted(comparingInt(group -> draft.laneOf(group, holder.getId())))
+            .toList();
+    // Among scattered shards, no two may be left whose nodes are the lightest. So the control
+    // group then joins the first two, and the others make up for it.
+    int beforeControl = draft.hasIdleMachines() ? Math.min(2, shards) : shards;
+    order.subList(0, beforeControl).forEach(group -> layout.want(group, lightest(layout, group)));
     var control = new ControlPlacement(draft, layout);
     var voters = lightest(layout, Groups.CONTROL);
     layout.want(Groups.CONTROL, control.isCovered(voters) ? voters : control.best().orElseThrow());
-    LeaderBalancer.spread(draft);
+    order.stream()
+        .skip(beforeControl)
+        .forEach(group -> layout.want(group, lightest(layout, group)));
+    LeaderBalancer.spread(draft, _ -> 1);
 
     var initial = draft.build().toBuilder();
     for (var group : initial.getGroupsBuilderList()) {

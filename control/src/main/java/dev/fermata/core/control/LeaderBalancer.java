@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingInt;
 
 import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
-import dev.fermata.core.schema.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,16 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Chooses the preferred leaders so that the groups' weights are even over lanes, then over nodes,
  * and then over zones. It moves leads along augmenting paths, as in Harvey, Ladner, Lovász and
  * Tamir's optimal semi-matchings. A group is led from a preferred zone while it has a voter there
- * that can lead.
+ * that can lead. Where there are idle machines, {@link LeadChains} chooses which those are.
  *
  * <p>Each move lowers the sum of the squared loads of lanes, or keeps that sum and lowers the sum
- * for nodes. So balancing terminates, and a balanced view stays as it is. A node that is down keeps
- * its leads until its replicas are rebuilt, so that a restart does not reshuffle the others.
+ * for nodes, or keeps both and lowers the leads' cost. So balancing terminates, and a balanced view
+ * stays as it is. A node that is down keeps its leads until its replicas are rebuilt, so that a
+ * restart does not reshuffle the others.
  */
 final class LeaderBalancer {
   /** A lane or a whole node, with the groups that it is to lead. */
@@ -43,25 +44,23 @@ final class LeaderBalancer {
 
   private LeaderBalancer(ViewBuilder draft) {
     this.draft = draft;
-    this.releasesAreMixed =
-        draft.nodes().stream()
-                .mapToInt(NodeInfo::getMaxFormat)
-                .map(Formats::named)
-                .distinct()
-                .count()
-            > 1;
+    this.releasesAreMixed = draft.releasesAreMixed();
     var shards = draft.groups().subList(1, draft.groups().size());
     long holders = shards.stream().flatMap(it -> it.getWantedList().stream()).distinct().count();
     this.divideEvenly = shards.size() % Math.max(1, holders) == 0;
   }
 
-  static void spread(ViewBuilder draft) {
+  /**
+   * @param slowdown how much longer work takes on each machine than on the median one
+   */
+  static void spread(ViewBuilder draft, ToDoubleFunction<String> slowdown) {
     var balancer = new LeaderBalancer(draft);
     balancer.giveEveryGroupOne();
     boolean improved;
     do {
       improved =
-          balancer.lightenAny(balancer::lane)
+          (draft.hasIdleMachines() && balancer.useIdleMachines(slowdown))
+              || balancer.lightenAny(balancer::lane)
               || balancer.lightenAny((node, _) -> balancer.node(node));
     } while (improved);
   }
@@ -89,6 +88,20 @@ final class LeaderBalancer {
               .thenComparingInt(this::loadInZoneOf);
       give(group, draft.group(group).getWantedList().stream().min(best).orElseThrow());
     }
+  }
+
+  /** Tries each group once, the control group last, and returns whether any lead has moved. */
+  private boolean useIdleMachines(ToDoubleFunction<String> slowdown) {
+    var chains = new LeadChains(draft, slowdown, node -> node(node).groups, this::canLead);
+    boolean moved = false;
+    for (int group = draft.groups().size() - 1; group >= 0; group--) {
+      for (var handover : chains.bestFor(group)) {
+        take(handover.group());
+        give(handover.group(), handover.to());
+        moved = true;
+      }
+    }
+    return moved;
   }
 
   /** Tries each group once, and returns whether any lead has moved. */

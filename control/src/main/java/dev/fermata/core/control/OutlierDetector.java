@@ -1,6 +1,8 @@
 package dev.fermata.core.control;
 
 import dev.fermata.core.port.Timings;
+import dev.fermata.core.rpc.Groups;
+import dev.fermata.core.schema.GroupInfo;
 import dev.fermata.core.schema.Measurement;
 import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.Slowness;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * node is set aside only if those that are set aside or down remain a minority. Each relapse
  * doubles the time for which a node must be healthy. Verdicts and relapses are in the view; a new
  * control leader resets all other counts.
+ *
+ * <p>A backlog is no sickness. So no node is set aside while the cluster recovers, and while it is
+ * overloaded, lag and round trips count only at twice their limits.
  */
 final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
@@ -36,6 +41,9 @@ final class OutlierDetector {
   private static final int FACTOR = 3;
 
   private static final int FEWEST_TO_COMPARE = 3;
+
+  /** A severe outlier exceeds this many times its limit. */
+  private static final int SEVERE = 2;
 
   /**
    * A bad round adds two points, or four if the value is over twice its limit. A good round removes
@@ -56,13 +64,14 @@ final class OutlierDetector {
     /** How long the node has been healthy, since the verdict last changed. */
     long healthyMillis;
 
-    /** How long it has been set aside under this leader. */
-    long asideMillis;
+    /** How long it has been slow since its verdict, under this leader and with no strain. */
+    long slowMillis;
   }
 
   private final Map<String, NodeStatus> statuses = new HashMap<>();
   private final Timings timings;
   private final long replaceAfterMillis;
+  private Strain strain = Strain.NONE;
 
   OutlierDetector(View view, Timings timings, long replaceAfterMillis) {
     this.replaceAfterMillis = replaceAfterMillis;
@@ -85,15 +94,30 @@ final class OutlierDetector {
     };
   }
 
-  private static double limit(Indicator indicator, int usual) {
-    return (double) FACTOR * usual + tolerance(indicator);
+  /** Whether a node's lanes lag by more than they do at a load that they can carry. */
+  static boolean isBehind(List<Measurement> report) {
+    return report.stream()
+        .anyMatch(
+            it ->
+                it.getIndicator() == Indicator.LAG
+                    && 2L * it.getValue() >= tolerance(Indicator.LAG));
   }
 
-  private static int pointsFor(@Nullable Slowness worst) {
+  private double limit(Indicator indicator, int usual) {
+    return (isRaisedByOverload(indicator) ? SEVERE : 1)
+        * ((double) FACTOR * usual + tolerance(indicator));
+  }
+
+  private boolean isRaisedByOverload(Indicator indicator) {
+    return strain == Strain.OVERLOADED
+        && (indicator == Indicator.LAG || indicator == Indicator.ROUND_TRIP);
+  }
+
+  private int pointsFor(@Nullable Slowness worst) {
     if (worst == null) {
       return -1;
     }
-    boolean severe = worst.getValue() > 2 * limit(worst.getIndicator(), worst.getUsual());
+    boolean severe = worst.getValue() > SEVERE * limit(worst.getIndicator(), worst.getUsual());
     return severe ? 2 * POINTS_FOR_A_BAD_ROUND : POINTS_FOR_A_BAD_ROUND;
   }
 
@@ -105,10 +129,10 @@ final class OutlierDetector {
     return (status.verdict == null ? judged.clearSlow() : judged.setSlow(status.verdict)).build();
   }
 
-  /** Whether the node has been set aside for as long as a dead one is waited for. */
+  /** Whether a node that is set aside has been slow for as long as a dead one is waited for. */
   boolean staysSlow(String node) {
     var status = statuses.get(node);
-    return status != null && status.verdict != null && status.asideMillis >= replaceAfterMillis;
+    return status != null && status.verdict != null && status.slowMillis >= replaceAfterMillis;
   }
 
   /**
@@ -128,12 +152,13 @@ final class OutlierDetector {
    *
    * @param reports the measurements of the nodes that have reported recently
    */
-  boolean judge(Map<String, List<Measurement>> reports, View view) {
+  boolean judge(Map<String, List<Measurement>> reports, View view, Strain now) {
+    strain = now;
     statuses
         .keySet()
         .retainAll(view.getNodesList().stream().map(NodeInfo::getId).collect(Collectors.toSet()));
 
-    var sorted = sortByIndicator(reports);
+    var sorted = sortByIndicator(reports, view);
     boolean changed = false;
     for (var report : reports.entrySet()) {
       var node = report.getKey();
@@ -148,15 +173,18 @@ final class OutlierDetector {
       status.healthyMillis = healthy ? status.healthyMillis + timings.control().heartbeatMillis : 0;
       if (status.verdict != null) {
         boolean stayedSlow = staysSlow(node);
-        status.asideMillis += timings.control().heartbeatMillis;
-        changed |= releaseIfHealthy(node, status) || staysSlow(node) != stayedSlow;
+        if (!healthy && strain == Strain.NONE) {
+          status.slowMillis += timings.control().heartbeatMillis;
+        }
+        changed |=
+            releaseIfHealthy(node, status, status.verdict, sorted) || staysSlow(node) != stayedSlow;
       } else if (worst != null && points >= POINTS_TO_SET_ASIDE && maySetAside(node, view)) {
         var cause = causeOf(worst, report.getValue(), sorted);
         if (cause.getIndicator() == Indicator.STEAL && !successorsHaveTime(node, reports, view)) {
           continue;
         }
         status.verdict = cause;
-        status.asideMillis = 0;
+        status.slowMillis = 0;
         LOG.warn("{} is set aside as slow: {}", node, Views.describe(status.verdict));
         changed = true;
       } else if (status.healthyMillis >= timings.detector().forgetRelapseMillis) {
@@ -183,7 +211,7 @@ final class OutlierDetector {
   }
 
   /** Idle nodes report no syncs, so a disk is then compared with what was usual at its verdict. */
-  private static boolean isStillSlowToSync(
+  private boolean isStillSlowToSync(
       @Nullable Slowness verdict, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
     if (verdict == null
         || verdict.getIndicator() != Indicator.SYNC
@@ -195,9 +223,16 @@ final class OutlierDetector {
         .anyMatch(it -> it.getIndicator() == Indicator.SYNC && it.getValue() > limit);
   }
 
-  private boolean releaseIfHealthy(String node, NodeStatus status) {
+  private boolean releaseIfHealthy(
+      String node, NodeStatus status, Slowness verdict, Map<Indicator, List<Integer>> sorted) {
     var coolDown = timings.detector().coolDown;
-    if (status.healthyMillis < coolDown.millisAfter(status.relapses)) {
+    // If the others are now as slow as this node was, it was only the first to be overloaded.
+    var others = sorted.getOrDefault(verdict.getIndicator(), List.of());
+    boolean wasNoSlower =
+        isRaisedByOverload(verdict.getIndicator())
+            && !others.isEmpty()
+            && verdict.getValue() <= usual(others);
+    if (status.healthyMillis < coolDown.millisAfter(wasNoSlower ? 0 : status.relapses)) {
       return false;
     }
     LOG.info("{} is back in service, after being well for {} ms", node, status.healthyMillis);
@@ -208,8 +243,8 @@ final class OutlierDetector {
   }
 
   /**
-   * Whether only a minority would be out of service. Nodes with storage and those without are
-   * counted separately, as neither kind can replace the other.
+   * Whether the cluster has recovered, and only a minority would be out of service. Nodes with
+   * storage and those without are counted separately, as neither kind can replace the other.
    */
   private boolean maySetAside(String id, View view) {
     boolean storage = Views.node(view, id).filter(NodeInfo::getStorage).isPresent();
@@ -219,26 +254,37 @@ final class OutlierDetector {
             .filter(node -> !node.getId().equals(id))
             .filter(node -> !node.getUp() || judged(node).hasSlow())
             .count();
-    return 2 * (out + 1) < nodes.size();
+    return strain != Strain.RECOVERING && 2 * (out + 1) < nodes.size();
   }
 
-  private static Map<Indicator, List<Integer>> sortByIndicator(
-      Map<String, List<Measurement>> reports) {
+  private Map<Indicator, List<Integer>> sortByIndicator(
+      Map<String, List<Measurement>> reports, View view) {
     var values = new EnumMap<Indicator, List<Integer>>(Indicator.class);
-    for (var report : reports.values()) {
-      report.forEach(
-          it ->
-              values.computeIfAbsent(it.getIndicator(), _ -> new ArrayList<>()).add(it.getValue()));
-    }
+    var leaders =
+        view.getGroupsList().stream()
+            .map(GroupInfo::getPreferredLeader)
+            .collect(Collectors.toSet());
+    reports.forEach(
+        (node, report) -> {
+          for (var it : report) {
+            // Nodes that lead nothing are not overloaded, and all the others would lag behind them.
+            if (!isRaisedByOverload(it.getIndicator()) || leaders.contains(node)) {
+              values.computeIfAbsent(it.getIndicator(), _ -> new ArrayList<>()).add(it.getValue());
+            }
+          }
+        });
     // Only machines with time to spare report steal. If most are busy, every machine is needed.
     values.computeIfPresent(
         Indicator.STEAL, (_, all) -> 2 * all.size() > reports.size() ? all : null);
+    if (Groups.hasIdleMachines(view)) {
+      values.remove(Indicator.STEAL); // It decides which machines are idle: see LeadChains.
+    }
     values.values().forEach(Collections::sort);
     return values;
   }
 
   /** A node that lags also answers pings late, so its network is blamed only if it does not lag. */
-  private static Slowness causeOf(
+  private Slowness causeOf(
       Slowness worst, List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
     var lag =
         worstOutlier(
@@ -247,7 +293,7 @@ final class OutlierDetector {
   }
 
   /** The measurement that is furthest over its limit, if any is. */
-  private static @Nullable Slowness worstOutlier(
+  private @Nullable Slowness worstOutlier(
       List<Measurement> report, Map<Indicator, List<Integer>> sorted) {
     Slowness worst = null;
     double worstExcess = 1;
@@ -257,8 +303,7 @@ final class OutlierDetector {
       if (all.size() < FEWEST_TO_COMPARE) {
         continue;
       }
-      // For a node above the middle, this is the median of the others.
-      int usual = all.get((all.size() - 1) / 2);
+      int usual = usual(all);
       double excess = measurement.getValue() / limit(indicator, usual);
       if (excess > worstExcess) {
         worstExcess = excess;
@@ -271,6 +316,11 @@ final class OutlierDetector {
       }
     }
     return worst;
+  }
+
+  /** For a node above the middle, this is the median of the others. */
+  private static int usual(List<Integer> sorted) {
+    return sorted.get((sorted.size() - 1) / 2);
   }
 
   private NodeStatus statusOf(String node) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -36,16 +37,19 @@ final class RebalancePlanner {
   private final int maxMoves;
   private final IntPredicate isLeaderless;
   private final Predicate<String> staysSlow;
+  private final ToDoubleFunction<String> slowdown;
 
   RebalancePlanner(ViewBuilder draft, SavedViews savedViews) {
-    this(draft, savedViews, _ -> false, _ -> false);
+    this(draft, savedViews, _ -> false, _ -> false, _ -> 1);
   }
 
   RebalancePlanner(
       ViewBuilder draft,
       SavedViews savedViews,
       IntPredicate isLeaderless,
-      Predicate<String> staysSlow) {
+      Predicate<String> staysSlow,
+      ToDoubleFunction<String> slowdown) {
+    this.slowdown = slowdown;
     this.staysSlow = staysSlow;
     this.isLeaderless = isLeaderless;
     this.draft = draft;
@@ -70,7 +74,7 @@ final class RebalancePlanner {
     if (isFreeToMove(Groups.CONTROL) && !isAnyCopying()) {
       improvedControlGroup().ifPresent(voters -> layout.want(Groups.CONTROL, voters));
     }
-    LeaderBalancer.spread(draft);
+    LeaderBalancer.spread(draft, slowdown);
   }
 
   /** A pending shard is not moved, since its replicas may not run yet, or be loading their copy. */
@@ -84,7 +88,7 @@ final class RebalancePlanner {
   /** Plans only what cannot wait: it replaces lost replicas, and reassigns leads. */
   void repair() {
     rebuildAll();
-    LeaderBalancer.spread(draft);
+    LeaderBalancer.spread(draft, slowdown);
   }
 
   private void rebuildAll() {
@@ -204,18 +208,14 @@ final class RebalancePlanner {
     return Optional.empty();
   }
 
-  /**
-   * A node with room to spare, in the place of one that stays slow. The slow node's leads have gone
-   * to followers, which have leads of their own. They move on once they have a place.
-   */
+  /** An empty node in the place of one that stays slow, so that writes need not wait for that. */
   private Optional<String> reliefFor(int group, String voter) {
     if (group == Groups.CONTROL || !staysSlow.test(voter) || !areUp(without(group, voter))) {
       return Optional.empty();
     }
     var others = without(group, voter);
     Predicate<String> isSpare =
-        node ->
-            !layout.isFilled(node) && Views.isInService(draft.node(node)) && draft.hasRoom(node);
+        node -> layout.isEmpty(node) && Views.isInService(draft.node(node)) && draft.hasRoom(node);
     return layout
         .bestBeside(
             group,
@@ -315,7 +315,7 @@ final class RebalancePlanner {
    * along, so the shard might move on for ever.
    */
   private boolean startsAChase(int group, String voter, String spare) {
-    return layout.isFilled(spare) && control.isUncoveredBy(group, replaced(group, voter, spare));
+    return !layout.isEmpty(spare) && control.isUncoveredBy(group, replaced(group, voter, spare));
   }
 
   private Optional<String> spareFor(int group, String voter) {

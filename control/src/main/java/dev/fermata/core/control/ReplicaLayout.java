@@ -10,37 +10,37 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * How a draft view's replicas are spread over nodes and zones, and where to place another.
  *
- * <p>Every node gets its share of the replicas. But where there are more nodes than replicas, some
- * stay empty in any case. There a node is <i>filled</i> with as many replicas as a shard has before
- * an empty one gets any. Every follower then leads another shard. So when it is elected, its JVM
- * has compiled a leader's code, and it has connections to the other leaders.
+ * <p>Every node gets its share of the replicas. Where each node leads several shards, those are on
+ * the same few nodes, and share their packets. Where there are idle machines, shards are scattered
+ * instead, so that a short {@linkplain LeadChains chain} leads from any lead to one of them.
  */
 final class ReplicaLayout {
   private final ViewBuilder draft;
+  private final boolean hasIdleMachines;
 
-  /** How many replicas of shards fill a node. */
-  private final int full;
+  /**
+   * With idle machines no node is short of capacity, so evening waits for the end of an upgrade.
+   */
+  private final boolean evensLoad;
 
   private final Map<String, int[]> laneLoads = new HashMap<>();
   private final Map<String, Integer> loads = new HashMap<>();
   private final Map<String, Integer> shardCounts = new HashMap<>();
 
-  /** The nodes that could be given a replica now, the best place for a shard first. */
+  /** The nodes that could be given a replica now, the lightest first. */
   private final Map<String, List<String>> candidatesByZone = new LinkedHashMap<>();
 
   ReplicaLayout(ViewBuilder draft) {
     this.draft = draft;
-    int shards = draft.groups().size() - 1;
-    int replicas = draft.replicasPerShard();
-    // With fewer shards than replicas, some followers lead nothing wherever they are.
-    boolean fills = shards >= replicas && draft.nodesThatTakeReplicas() > shards * replicas;
-    this.full = fills ? replicas : 1;
+    this.hasIdleMachines = draft.hasIdleMachines();
+    this.evensLoad = !hasIdleMachines || !draft.releasesAreMixed();
     for (int group = 0; group < draft.groups().size(); group++) {
       count(group, 1);
     }
@@ -72,29 +72,23 @@ final class ReplicaLayout {
     return loads.getOrDefault(node, 0);
   }
 
-  /**
-   * Whether to move a replica of this shard from one node to the other: to even the load, or to
-   * fill one node with what another that is partly filled has.
-   */
+  /** Whether moving a replica of this shard from one node to the other evens the load. */
   boolean improves(int group, String from, String to) {
-    if (shards(from) > full) {
-      return shards(to) < full || load(from) > load(to) + draft.weight(group);
-    }
-    return shards(from) <= shards(to) && shards(to) < full;
+    return evensLoad && shards(from) > 1 && (isEmpty(to) || load(from) > load(to) + weight(group));
   }
 
-  boolean isFilled(String node) {
-    return shards(node) >= full;
+  /** Whether the node has no replica of any shard. */
+  boolean isEmpty(String node) {
+    return shards(node) == 0;
   }
 
   private int shards(String node) {
     return shardCounts.getOrDefault(node, 0);
   }
 
-  /** Lower for a better place. A shard goes first to the fullest node that is not yet filled. */
-  private int cost(int group, String node) {
-    boolean partlyFilled = shards(node) > 0 && shards(node) < full;
-    return group != Groups.CONTROL && partlyFilled ? -shards(node) : load(node);
+  /** A follower has little to do. So a busy lead that has a machine to itself is worth no copy. */
+  private int weight(int group) {
+    return hasIdleMachines ? 1 : draft.weight(group);
   }
 
   /** How many of the other nodes are in this node's zone. */
@@ -118,19 +112,22 @@ final class ReplicaLayout {
 
   private Optional<String> bestOf(int group, List<String> others, Predicate<String> eligible) {
     return candidatesByZone.values().stream()
-        .flatMap(zone -> cheapest(group, zone, eligible.and(not(others::contains))))
+        .flatMap(zone -> lightest(zone, eligible.and(not(others::contains))))
         .min(
             comparingInt((String node) -> crowding(node, others))
-                .thenComparingInt(node -> cost(group, node))
-                .thenComparingInt(node -> laneLoads(node)[draft.laneOf(group, node)]));
+                .thenComparingInt(this::load)
+                .thenComparingInt(node -> laneLoads(node)[draft.laneOf(group, node)])
+                .thenComparingInt(node -> hasIdleMachines ? lot(group, node) : 0));
   }
 
-  private Stream<String> cheapest(int group, List<String> zone, Predicate<String> eligible) {
-    var sorted =
-        group == Groups.CONTROL ? zone.stream().sorted(comparingInt(this::load)).toList() : zone;
-    int least =
-        sorted.stream().filter(eligible).findFirst().map(node -> cost(group, node)).orElse(0);
-    return sorted.stream().takeWhile(node -> cost(group, node) <= least).filter(eligible);
+  /** A number that looks random, and is the same whenever and wherever it is drawn. */
+  private static int lot(int group, String node) {
+    return new SplittableRandom(((long) group << Integer.SIZE) + node.hashCode()).nextInt();
+  }
+
+  private Stream<String> lightest(List<String> zone, Predicate<String> eligible) {
+    int least = zone.stream().filter(eligible).findFirst().map(this::load).orElse(0);
+    return zone.stream().takeWhile(node -> load(node) <= least).filter(eligible);
   }
 
   void want(int group, List<String> voters) {
@@ -141,16 +138,14 @@ final class ReplicaLayout {
   }
 
   private void sortCandidates() {
-    candidatesByZone
-        .values()
-        .forEach(zone -> zone.sort(comparingInt(node -> cost(Groups.ofShard(0), node))));
+    candidatesByZone.values().forEach(zone -> zone.sort(comparingInt(this::load)));
   }
 
   private void count(int group, int sign) {
     for (var node : draft.group(group).getWantedList()) {
-      loads.merge(node, sign * draft.weight(group), Integer::sum);
+      loads.merge(node, sign * weight(group), Integer::sum);
       shardCounts.merge(node, group == Groups.CONTROL ? 0 : sign, Integer::sum);
-      laneLoads(node)[draft.laneOf(group, node)] += sign * draft.weight(group);
+      laneLoads(node)[draft.laneOf(group, node)] += sign * weight(group);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.port.Formats;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Lanes;
 import dev.fermata.core.rpc.ShardMap;
 import dev.fermata.core.schema.ArchiveSettings;
@@ -115,6 +116,15 @@ final class ViewBuilder {
 
   int nodesThatTakeReplicas() {
     return (int) nodes.values().stream().filter(ViewBuilder::takesReplicas).count();
+  }
+
+  boolean releasesAreMixed() {
+    return nodes().stream().mapToInt(NodeInfo::getMaxFormat).map(Formats::named).distinct().count()
+        > 1;
+  }
+
+  boolean hasIdleMachines() {
+    return Groups.hasIdleMachines(nodes(), groups().size() - 1);
   }
 
   /**

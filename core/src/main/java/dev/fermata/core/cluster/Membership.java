@@ -44,6 +44,7 @@ public final class Membership {
   private final MovedMembers moved;
   private final Newcomers newcomers;
   private final @Nullable OwnTokenStore tokenStore;
+  private final long recoveredAtMillis;
 
   /**
    * The newest view that has arrived. It is ahead of {@link NodeState#view} while it is being
@@ -72,6 +73,8 @@ public final class Membership {
     this.newcomers = new Newcomers(nodeState, router, loop);
     this.silentTicks = timings.outOfTouchMemberTicks;
     this.newest = nodeState.view();
+    this.recoveredAtMillis =
+        loop.millis() + (Views.isBootstrapped(newest) ? ControlTimings.RECOVERY_MILLIS : 0);
     var store = logs.tokenStore();
     this.tokenStore = store == null ? null : new OwnTokenStore(store, loop.random());
     checkTokenStore();
@@ -211,10 +214,12 @@ public final class Membership {
             .addAllMeasurements(measurements)
             .putAllRequestRates(nodeState.routing().measurements().requestRates())
             .setSaving(onlyReports)
+            .setRecovering(loop.millis() < recoveredAtMillis)
             .setWasMember(nodeState.wasMember())
             .setStart(nodeState.self().getStart())
             .setVersion(nodeState.view().getVersion());
     nodeState.diskUse.addTo(heartbeat);
+    nodeState.routing().measurements().stealPermille().ifPresent(heartbeat::setStealPermille);
     ControlRequests.control(router, ControlRequest.newBuilder().setHeartbeat(heartbeat), answered);
   }
 

@@ -28,8 +28,69 @@ class OutlierDetectorTest {
 
     long rounds = REPLACE_AFTER_MILLIS / Timings.DEFAULT.control().heartbeatMillis;
     for (int round = 1; round <= rounds + 1; round++) {
-      assertThat(detector.judge(Map.of("a", List.of(sync)), view)).isEqualTo(round == rounds);
+      assertThat(detector.judge(Map.of("a", List.of(sync)), view, Strain.NONE))
+          .isEqualTo(round == rounds);
       assertThat(detector.staysSlow("a")).isEqualTo(round >= rounds);
+    }
+  }
+
+  @Test
+  void theWaitOfANodeThatIsWellAgainIsNoReasonToReplaceIt() {
+    var view = withASlowNode(6);
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
+    judgeLags(detector, view, Strain.NONE, 100, 1, 1);
+
+    assertThat(detector.judged(view.getNodes(0)).hasSlow()).isTrue();
+    assertThat(detector.staysSlow("a")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90, false", "15, true"})
+  void aNodeIsSoonTakenBackIfOverloadHasMadeTheOthersAsSlowAsItWas(int others, boolean stays) {
+    var view = withASlowNode(6);
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
+    judgeLags(detector, view, Strain.OVERLOADED, 12, 1, others);
+
+    assertThat(detector.judged(view.getNodes(0)).hasSlow()).isEqualTo(stays);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 70, true",
+    "OVERLOADED, 70, false",
+    "OVERLOADED, 110, true",
+    "RECOVERING, 5000, false"
+  })
+  void aBacklogIsNoSickness(Strain strain, int lag, boolean setAside) {
+    var slow = withASlowNode(0).toBuilder();
+    slow.getNodesBuilder(0).clearSlow();
+    var view = slow.build();
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
+    judgeLags(detector, view, strain, 4, lag, 10);
+
+    assertThat(detector.judged(view.getNodes(0)).hasSlow()).isEqualTo(setAside);
+  }
+
+  /** Three nodes that each lead a group, of which "a" was set aside for a lag of 80 ms. */
+  private static View withASlowNode(int relapses) {
+    var view = View.newBuilder();
+    for (var id : List.of("a", "b", "c")) {
+      view.addNodesBuilder().setId(id).setUp(true);
+      view.addGroupsBuilder().setPreferredLeader(id);
+    }
+    view.getNodesBuilder(0)
+        .setRelapses(relapses)
+        .setSlow(Slowness.newBuilder().setIndicator(Indicator.LAG).setValue(80));
+    return view.build();
+  }
+
+  private static void judgeLags(
+      OutlierDetector detector, View view, Strain strain, int rounds, int ofA, int ofOthers) {
+    var lag = Measurement.newBuilder().setIndicator(Indicator.LAG);
+    var others = List.of(lag.setValue(ofOthers).build());
+    var reports = Map.of("a", List.of(lag.setValue(ofA).build()), "b", others, "c", others);
+    for (int round = 0; round < rounds; round++) {
+      var _ = detector.judge(reports, view, strain);
     }
   }
 
@@ -79,7 +140,7 @@ class OutlierDetectorTest {
     reports.keySet().forEach(id -> view.addNodes(NodeInfo.newBuilder().setId(id).setUp(true)));
     var detector = new OutlierDetector(view.build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     for (int round = 0; round < 20; round++) {
-      var _ = detector.judge(reports, view.build());
+      var _ = detector.judge(reports, view.build(), Strain.NONE);
     }
 
     assertThat(detector.judged(NodeInfo.newBuilder().setId("a").build()).hasSlow())
@@ -96,7 +157,7 @@ class OutlierDetectorTest {
     for (int millis : new int[] {60_000, 3}) {
       var sync = Measurement.newBuilder().setIndicator(Indicator.SYNC).setValue(millis).build();
       for (int round = 0; round < 100; round++) {
-        var _ = detector.judge(Map.of("a", List.of(sync)), view);
+        var _ = detector.judge(Map.of("a", List.of(sync)), view, Strain.NONE);
       }
       assertThat(detector.judged(node).hasSlow()).isEqualTo(millis > 3);
     }
@@ -119,7 +180,7 @@ class OutlierDetectorTest {
     }
     var detector = new OutlierDetector(view.build(), Timings.DEFAULT, REPLACE_AFTER_MILLIS);
     for (int round = 0; round < 20; round++) {
-      var _ = detector.judge(reports, view.build());
+      var _ = detector.judge(reports, view.build(), Strain.NONE);
     }
 
     assertThat(view.getNodesList())

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fermata.core.port.Formats;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Deploy;
 import dev.fermata.core.schema.Drain;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlacementTest implements RebalancePlanner.SavedViews {
   private View view = View.getDefaultInstance();
   private Set<String> slow = Set.of();
+  private final Map<String, Double> slowdowns = new HashMap<>();
   private int lanes;
   private int moves;
   private int maxAtOnce;
@@ -45,6 +47,8 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     "9, 3, 64, 3, 5",
     "27, 3, 64, 3, 5",
     "30, 5, 64, 5, 5",
+    "78, 3, 64, 3, 5",
+    "100, 3, 64, 3, 5",
     "300, 3, 64, 3, 5"
   })
   void anInitialViewIsEvenAndNeedsNoMoves(
@@ -162,17 +166,76 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   @Test
-  void withNodesToSpareEveryFollowerLeadsAnotherShardHoweverHotItsOwnIs() {
+  void withNodesToSpareEveryFollowerIsIdleAndAHotShardCostsNoCopy() {
     lanes = 2;
     bootstrap(300, 3, 63, 3);
     edit(draft -> draft.setWeight(7, 8));
     rebalance();
 
-    var shards = view.getGroupsList().stream().skip(1).toList();
-    var leaders = shards.stream().map(GroupInfo::getPreferredLeader).toList();
-    assertThat(shards)
-        .allSatisfy(shard -> assertThat(leaders).containsAll(shard.getReplicasList()));
+    assertThat(moves).isZero();
+    assertThat(Groups.nodesWithShards(view)).hasSize(3 * 63);
+    assertThat(leaders()).doesNotHaveDuplicates();
     assertControlGroupIsCovered();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"78, 64", "70, 64", "120, 64", "15, 9"})
+  void anyLeadHasAnIdleMachineToGoToAndStaysThere(int nodes, int shards) {
+    lanes = 2;
+    bootstrap(nodes, 3, shards, 3);
+    var initial = view;
+    for (var leader : leaders()) {
+      view = initial;
+      var unjudged = Views.node(view, leader).orElseThrow();
+      setAside(leader);
+      slow = Set.of();
+      rebalance();
+      var after = leaders();
+      assertThat(after).doesNotContain(leader).doesNotHaveDuplicates();
+
+      edit(draft -> draft.editNodes(node -> node.getId().equals(leader) ? unjudged : node));
+      rebalance();
+      assertThat(leaders()).isEqualTo(after);
+    }
+    assertThat(moves).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1.2, false", "1, 1.3, true", "3, 1.05, false", "3, 1.2, true"})
+  void aLeadLeavesASlowerMachineOnlyIfThatIsWorthAHandover(
+      int weight, double slowdown, boolean leaves) {
+    bootstrap(300, 3, 64, 3);
+    edit(draft -> draft.setWeight(40, weight));
+    var leader = leaders().get(40);
+    slowdowns.put(leader, slowdown);
+    rebalance();
+
+    assertThat(leaders().contains(leader)).isEqualTo(!leaves);
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void aBusyShardTakesTheQuickMachineOfAUsualOne() {
+    bootstrap(78, 3, 64, 3);
+    var before = leaders();
+    var quick = before.get(30);
+    int busy =
+        Views.groupsOn(view, quick).stream()
+            .filter(it -> it > 0 && it != 30)
+            .findFirst()
+            .orElseThrow();
+    slowdowns.put(quick, 0.8);
+    rebalance();
+    assertThat(leaders()).isEqualTo(before);
+
+    edit(draft -> draft.setWeight(busy, 10));
+    rebalance();
+    assertThat(leaders()).doesNotHaveDuplicates().element(busy).isEqualTo(quick);
+    assertThat(moves).isZero();
+  }
+
+  private List<String> leaders() {
+    return view.getGroupsList().stream().map(GroupInfo::getPreferredLeader).toList();
   }
 
   @ParameterizedTest
@@ -188,7 +251,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     assertThat(moves).isLessThanOrEqualTo((int) held + 1); // The control group may follow.
     assertThat(view.getGroupsList().stream().skip(1).map(GroupInfo::getPreferredLeader))
         .doesNotHaveDuplicates();
-    assertFilled();
+    assertOneShardOnEachNode();
   }
 
   @ParameterizedTest
@@ -217,13 +280,27 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   @Test
-  void manyNewNodesAreFilledOneAfterAnother() {
+  void manyNewNodesGetOneReplicaEach() {
     bootstrap(3, 3, 9, 3);
     edit(draft -> IntStream.range(3, 30).forEach(i -> draft.enter("n" + i, node(i, 3), true)));
     rebalance();
 
     assertEven();
-    assertThat(Groups.nodesWithShards(view)).hasSize(9);
+    assertThat(Groups.nodesWithShards(view)).hasSize(27);
+  }
+
+  @Test
+  void replicasSpreadOverIdleMachinesOnlyOnceAnUpgradeIsOver() {
+    bootstrap(3, 3, 3, 3);
+    edit(draft -> IntStream.range(3, 12).forEach(i -> draft.enter("n" + i, node(i, 3), true)));
+    UnaryOperator<NodeInfo> upgrade = node -> node.toBuilder().setMaxFormat(Formats.NEWEST).build();
+    edit(draft -> draft.editNodes(it -> it.getId().equals("n3") ? upgrade.apply(it) : it));
+    rebalance();
+    assertThat(Groups.nodesWithShards(view)).hasSize(3);
+
+    edit(draft -> draft.editNodes(upgrade));
+    rebalance();
+    assertOneShardOnEachNode();
   }
 
   @Test
@@ -361,7 +438,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     var stuck = movingGroups();
     assertThat(stuck).hasSize(RebalancePlanner.MOVES_AT_ONCE);
 
-    edit(draft -> new RebalancePlanner(draft, this, stuck::contains, _ -> false).plan());
+    edit(draft -> new RebalancePlanner(draft, this, stuck::contains, _ -> false, _ -> 1).plan());
     assertThat(movingGroups()).hasSize(2 * RebalancePlanner.MOVES_AT_ONCE);
   }
 
@@ -476,13 +553,19 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   private void rebalance() {
-    while (edit(draft -> new RebalancePlanner(draft, this, _ -> false, slow::contains).plan())) {
+    while (edit(
+        draft ->
+            new RebalancePlanner(draft, this, _ -> false, slow::contains, this::slowdown).plan())) {
       var done = movingGroups().stream().map(this::moved).toList();
       moves += done.size();
       maxAtOnce = Math.max(maxAtOnce, done.size());
       edit(draft -> done.forEach(draft::finishMove));
       assertThat(view.getVersion()).as("the planner comes to rest").isLessThan(1_000);
     }
+  }
+
+  private double slowdown(String node) {
+    return slowdowns.getOrDefault(node, 1.0);
   }
 
   private Moved moved(int group) {
@@ -522,7 +605,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     if (view.getNodesCount() <= (view.getGroupsCount() - 1) * view.getReplicasPerShard()) {
       assertThat(replicas.getMax() - replicas.getMin()).as("replicas").isLessThanOrEqualTo(1);
     } else {
-      assertFilled();
+      assertOneShardOnEachNode();
     }
     long nodesInUse =
         view.getGroupsList().stream()
@@ -534,21 +617,9 @@ class PlacementTest implements RebalancePlanner.SavedViews {
         .isEqualTo(Math.ceilDiv(leads.getSum(), nodesInUse));
   }
 
-  /**
-   * With more nodes than replicas: no node has more than its fill, and at most one shard's have
-   * less.
-   */
-  private void assertFilled() {
-    int fill = view.getReplicasPerShard();
-    var shardsByNode =
-        view.getGroupsList().stream()
-            .skip(1)
-            .flatMap(shard -> shard.getReplicasList().stream())
-            .collect(groupingBy(node -> node, counting()));
-    assertThat(shardsByNode.values()).allMatch(count -> count <= fill);
-    assertThat(shardsByNode.values())
-        .filteredOn(count -> count < fill)
-        .hasSizeLessThanOrEqualTo(fill);
+  private void assertOneShardOnEachNode() {
+    assertThat(Groups.nodesWithShards(view))
+        .hasSize((view.getGroupsCount() - 1) * view.getReplicasPerShard());
   }
 
   private IntSummaryStatistics perNode(BiPredicate<GroupInfo, String> has) {

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 
 /**
  * Measures the share of time that a virtual machine's host gives to others while this machine wants
@@ -18,12 +18,10 @@ final class StealMeter {
   private static final Duration PERIOD = Duration.ofMillis(500);
 
   /**
-   * A busier machine reports nothing. It still does most of its work, and two peers that are as
-   * busy have no room for half of that each.
+   * A busier machine is not set aside for it. It still does most of its work, and two peers that
+   * are as busy have no room for half of that each.
    */
   private static final double MAX_BUSY_SHARE = 0.4;
-
-  static final int NONE = -1;
 
   /** How much the latest period counts in the moving average, so that a burst moves no lead. */
   private static final double WEIGHT = 0.125;
@@ -35,28 +33,28 @@ final class StealMeter {
   private double busyShare;
 
   /**
-   * Reports thousandths from a thread of its own. Reports nothing where Linux's file is missing.
+   * Reports thousandths, and whether the machine has time to spare, from a thread of its own.
+   * Reports nothing where Linux's file is missing.
    */
-  static void start(IntConsumer report) {
+  static void start(BiConsumer<Integer, Boolean> report) {
     if (Files.isReadable(STAT)) {
       Thread.ofPlatform().name("steal-meter").daemon().start(() -> new StealMeter().run(report));
     }
   }
 
-  private void run(IntConsumer report) {
+  private void run(BiConsumer<Integer, Boolean> report) {
     while (true) {
       try (var lines = Files.newBufferedReader(STAT)) {
-        report.accept(add(String.valueOf(lines.readLine())));
+        report.accept(add(String.valueOf(lines.readLine())), hasTimeToSpare());
       } catch (IOException | NumberFormatException unreadable) {
-        report.accept(0); // A node that is out of descriptors, for example, is not blamed for it.
+        // A node that is out of descriptors, for example, is not blamed for it.
+        report.accept(0, true);
       }
       LockSupport.parkNanos(PERIOD.toNanos());
     }
   }
 
-  /**
-   * Takes the file's first line, and returns the moving average in thousandths, or {@link #NONE}.
-   */
+  /** Takes the file's first line, and returns the moving average in thousandths. */
   int add(String line) {
     var times = CpuTimes.parse(line);
     if (times.total() == 0) {
@@ -73,6 +71,10 @@ final class StealMeter {
     total = newTotal;
     stolen = newStolen;
     busy = newBusy;
-    return busyShare > MAX_BUSY_SHARE ? NONE : (int) Math.round(1_000 * stolenShare);
+    return (int) Math.round(1_000 * stolenShare);
+  }
+
+  boolean hasTimeToSpare() {
+    return busyShare <= MAX_BUSY_SHARE;
   }
 }

@@ -14,16 +14,18 @@ class StealMeterTest {
     assertThat(pass(1, 0)).isZero();
     assertThat(pass(1, 100)).isLessThan(200);
     assertThat(pass(60, 40)).isEqualTo(400);
+    assertThat(meter.hasTimeToSpare()).isTrue();
     assertThat(pass(60, 0)).isZero();
   }
 
   @Test
-  void aBusyMachineReportsNothing() {
+  void aBusyMachineReportsItsStealAndThatItHasNoTimeToSpare() {
     int report = 0;
     for (int n = 1; n < 30; n++) {
       report = meter.add("cpu  %d 0 0 %d 0 0 0 %d".formatted(50 * n, 10 * n, 40 * n));
     }
-    assertThat(report).isEqualTo(StealMeter.NONE);
+    assertThat(report).isBetween(380, 400);
+    assertThat(meter.hasTimeToSpare()).isFalse();
   }
 
   @Test

@@ -2,13 +2,18 @@ package dev.fermata.core.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fermata.core.schema.NodeInfo;
 import dev.fermata.core.schema.View;
+import java.util.Collection;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Which shard holds what, and how groups are numbered. Stored data depends on all of it. */
 public final class Groups {
   public static final int CONTROL = 0;
+
+  /** Up to this size, every node talks to nearly every other, and none is there to be left idle. */
+  private static final int MAX_NODES_OF_A_SMALL_CLUSTER = 8;
 
   private Groups() {}
 
@@ -39,6 +44,19 @@ public final class Groups {
   public static Set<String> nodesWithShards(View view) {
     var shards = view.getGroupsList().stream().skip(ofShard(0));
     return shards.flatMap(shard -> shard.getReplicasList().stream()).collect(Collectors.toSet());
+  }
+
+  /**
+   * Whether the cluster is large, and has more machines than shards. Each lead then has a machine
+   * to itself, and the slowest machines lead nothing.
+   */
+  public static boolean hasIdleMachines(Collection<NodeInfo> nodes, int shards) {
+    long machines = nodes.stream().filter(it -> it.getStorage() && !it.getDraining()).count();
+    return machines > Math.max(MAX_NODES_OF_A_SMALL_CLUSTER, shards);
+  }
+
+  public static boolean hasIdleMachines(View view) {
+    return hasIdleMachines(view.getNodesList(), view.getGroupsCount() - 1);
   }
 
   /**

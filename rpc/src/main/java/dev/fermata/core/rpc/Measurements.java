@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -70,18 +71,26 @@ public final class Measurements {
   private final Map<String, Connection> connections = new HashMap<>();
   private final DetectorTimings timings;
   private final Map<Integer, Integer> requestRates = new HashMap<>();
+  private OptionalInt stealPermille = OptionalInt.empty();
+  private boolean hasTimeToSpare;
 
   Measurements(DetectorTimings timings) {
     this.timings = timings;
   }
 
-  private int stealPermille = -1;
-
   /**
-   * Records how much of its time this machine loses to its host. A negative value reports nothing.
+   * Records how much of its time this machine loses to its host.
+   *
+   * @param hasTimeToSpare whether the machine is so idle that this may set it aside
    */
-  public synchronized void onSteal(int permille) {
-    stealPermille = permille;
+  public synchronized void onSteal(int permille, boolean hasTimeToSpare) {
+    this.stealPermille = OptionalInt.of(permille);
+    this.hasTimeToSpare = hasTimeToSpare;
+  }
+
+  /** Empty where that cannot be measured. */
+  public synchronized OptionalInt stealPermille() {
+    return stealPermille;
   }
 
   synchronized void onRequestRate(int group, int perSecond) {
@@ -165,7 +174,11 @@ public final class Measurements {
         Indicator.SYNC,
         lanes.values().stream().mapToLong(it -> it.syncMillis).filter(millis -> millis >= 0),
         1);
-    add(latest, Indicator.STEAL, LongStream.of(stealPermille).filter(it -> it >= 0), 1);
+    add(
+        latest,
+        Indicator.STEAL,
+        stealPermille.stream().asLongStream().filter(_ -> hasTimeToSpare),
+        1);
     // These need two connections, since one does not show which of its ends is slow.
     add(latest, Indicator.ROUND_TRIP, roundTrips.build(), 2);
     add(latest, Indicator.LOSS, losses.build(), 2);

@@ -49,9 +49,13 @@ record SampledPeers(
     var nodes = view.getNodesList();
     int own = nodes.stream().map(NodeInfo::getId).toList().indexOf(self);
     var sampled = new LinkedHashSet<>(groupPeers);
+    // In a large cluster, a node without replicas talks to the control leader alone.
+    var holders = Groups.hasIdleMachines(view) ? Groups.nodesWithShards(view) : null;
     for (int step = 1; step < nodes.size() && sampled.size() < ENOUGH; step++) {
       var next = nodes.get((own + step) % nodes.size());
-      if (next.getUp() && next.getStorage()) {
+      if (next.getUp()
+          && next.getStorage()
+          && (holders == null || holders.contains(next.getId()))) {
         sampled.add(next.getId());
       }
     }

@@ -3,6 +3,7 @@ package dev.fermata.verification.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.port.Loop;
+import dev.fermata.core.port.timing.ControlTimings;
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Census;
 import dev.fermata.core.schema.ControlRequest;
@@ -170,6 +171,20 @@ class SlowNodeTest {
     fleet.machines.keySet().forEach(node -> setSlow(node, Degradation.DELAY, true));
     assertThat(changesOfLeaderIn(60_000)).isZero();
     assertThat(unready()).isEmpty();
+  }
+
+  @Test
+  void nobodyIsSetAsideUntilARestartedClusterHasHadTimeToCatchUp() {
+    start(1, 3);
+    var nodes = List.of("n1", "n2", "n3");
+    nodes.forEach(fleet::kill);
+    nodes.forEach(fleet::start);
+    setSlow("n2", Degradation.THROTTLED, true);
+    fleet.scheduler.runFor(ControlTimings.RECOVERY_MILLIS - 1_000);
+    assertThat(fleet.view().getNodesList()).noneMatch(NodeInfo::hasSlow);
+
+    fleet.scheduler.runFor(5_000);
+    assertThat(unready()).containsExactly("n2");
   }
 
   @Test

@@ -11,6 +11,9 @@ public final class ControlTimings extends TimingGroup {
   /** By default, how long a node is down before its replicas are rebuilt elsewhere. */
   public static final long REBUILD_AFTER_MILLIS = 20_000;
 
+  /** For how long after its restart a node may be working off what piled up while it was away. */
+  public static final long RECOVERY_MILLIS = 60_000;
+
   /** The step in which the control leader and each group's reconciler count time. */
   public static final long TICK_MILLIS = 100;
 

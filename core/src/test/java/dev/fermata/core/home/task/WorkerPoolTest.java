@@ -55,6 +55,18 @@ class WorkerPoolTest {
   }
 
   @Test
+  void amongManyMachinesItGetsOnlyATrickleUntilTheLeaderLags() {
+    see(List.of("leader", "follower"), "follower", true);
+    var large = router.view().toBuilder().setVersion(2);
+    IntStream.range(0, 5).forEach(n -> large.addNodesBuilder().setId("n" + n).setStorage(true));
+    router.see(large.build());
+    assertThat(workers().get("follower")).isBetween(1L, 15L);
+
+    pass(30_000, 20);
+    assertThat(workers().get("follower")).isBetween(300L, 370L);
+  }
+
+  @Test
   void aNodeThatTakesNoReplicasAlwaysGetsItsShare() {
     see(List.of("leader"), "worker", false);
     assertThat(workers().get("worker")).isBetween(300L, 370L);

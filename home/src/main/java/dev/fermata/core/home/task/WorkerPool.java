@@ -23,9 +23,10 @@ import java.util.stream.Stream;
  * network hops, except for three shares, which go only to preferred zones:
  *
  * <ul>
- *   <li>Nodes that take no replicas, and followers that lead nothing, always get a fair share. The
- *       former are there for it, and the latter must be warm when they are elected.
- *   <li>Spare nodes, which have no replica yet, get a share that grows while this lane lags.
+ *   <li>Nodes that take no replicas always get a fair share, since they are there for it. In a
+ *       small cluster, so do followers that lead nothing.
+ *   <li>Other nodes that lead nothing get a share that grows while this lane lags. Those that
+ *       follow this shard always get a trickle, so that they are warm when they are elected.
  *   <li>While this lane serves a hot channel, a few other nodes get a share that soon grows to all.
  *       No other lane can take that channel's work.
  * </ul>
@@ -35,6 +36,9 @@ public final class WorkerPool {
 
   /** Each node that relieves a hot lane then gets only a little more work than it has. */
   private static final int MAX_RELIEVERS = 8;
+
+  /** Idle machines are often the slowest, so they get too little to make the slowest 1%. */
+  private static final double WARMING_SHARE = 1.0 / 128;
 
   /** Some workers, and the fraction of the workflows that is their fair share. */
   private record Workers(List<String> nodes, double share) {
@@ -59,6 +63,7 @@ public final class WorkerPool {
   private Workers steady = Workers.NONE;
   private Workers spare = Workers.NONE;
   private Workers relievers = Workers.NONE;
+  private Workers warming = Workers.NONE;
 
   /** How much of their fair share the spare nodes get, from 0 to 1. */
   private double pressure;
@@ -93,6 +98,8 @@ public final class WorkerPool {
       chosen = spare.pick(hash);
     } else if (point < relievers.share() * heat) {
       chosen = relievers.pick(hash);
+    } else if (point >= 1 - warming.share()) {
+      chosen = warming.pick(hash);
     } else {
       chosen = slowStart.workerFor(hash, loop.millis());
     }
@@ -147,15 +154,19 @@ public final class WorkerPool {
             .toList();
     relievers = relieversAmong(others);
     var free = others.stream().filter(node -> !leaders.contains(node.getId())).toList();
-    var withShards = Groups.nodesWithShards(view);
+    boolean hasIdleMachines = Groups.hasIdleMachines(view);
+    var busyFollowers = hasIdleMachines ? Set.<String>of() : Groups.nodesWithShards(view);
     var voters = view.getGroups(Groups.CONTROL).getReplicasList();
     Predicate<NodeInfo> isSteady =
-        node -> alwaysElsewhere || !node.getStorage() || withShards.contains(node.getId());
+        node -> alwaysElsewhere || !node.getStorage() || busyFollowers.contains(node.getId());
     steady = shareOf(free.stream().filter(isSteady), leaders.size());
     spare =
         shareOf(
             free.stream().filter(isSteady.negate()).filter(node -> !voters.contains(node.getId())),
             leaders.size());
+    var own = view.getGroups(Groups.ofShard(shard)).getReplicasList();
+    var idle = free.stream().map(NodeInfo::getId).filter(own::contains).toList();
+    warming = hasIdleMachines && !idle.isEmpty() ? new Workers(idle, WARMING_SHARE) : Workers.NONE;
   }
 
   private Workers relieversAmong(List<NodeInfo> others) {
