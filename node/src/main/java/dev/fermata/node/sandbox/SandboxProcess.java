@@ -5,6 +5,7 @@ import dev.fermata.core.sandbox.Overrun;
 import dev.fermata.core.schema.sandbox.SandboxRequest;
 import dev.fermata.core.schema.sandbox.SandboxResponse;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class SandboxProcess {
   /** The child enforces the CPU limit itself. It is killed if it exceeds the limit by this much. */
   private static final Duration GRACE = Duration.ofSeconds(15);
+
+  private static final Path NICE = Path.of("/usr/bin/nice");
+
+  /**
+   * Where cores are short, a sandbox gets about a tenth of what a lane gets. A lane that waits for
+   * a core delays every client, and is taken for dead. A sandbox's limits count only CPU time.
+   */
+  private static final String NICENESS = "10";
 
   private final SandboxPool.Limits limits;
   private volatile @Nullable Process process;
@@ -37,7 +46,7 @@ final class SandboxProcess {
       var child = process;
       if (child == null || !child.isAlive()) {
         loadedJar = ByteString.EMPTY;
-        process = child = start();
+        process = child = start(!request.getLoadOnly());
       }
       killAt = cpuOf(child).plus(limits.cpu()).plus(GRACE);
       withoutKnownJar(request).writeDelimitedTo(child.getOutputStream());
@@ -100,8 +109,12 @@ final class SandboxProcess {
     return response.build();
   }
 
-  private Process start() throws IOException {
+  /** The check of a JAR does not give way, since a deploy may be what ends an overload. */
+  private Process start(boolean givesWay) throws IOException {
     var command = new ArrayList<String>();
+    if (givesWay && Files.isExecutable(NICE)) {
+      command.addAll(List.of(NICE.toString(), "-n", NICENESS));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(WatchdogFlags.ALL);
     command.addAll(
