@@ -70,3 +70,19 @@ At `a8f493be` a run took 911 s: 111 for the lint, 133 for `ReproductionsIT` with
 - Their JVMs [compile less](simulation.md#what-a-seed-costs).
 
 By arithmetic that is about 740 s. It has not been measured.
+
+## A run of 46 minutes
+
+CI refused `4512add65` after 46 minutes, where release 0.6 had taken 23. `SimulationTest` had not run to its end, and the sum fits the runner's limit of 40 minutes for a job.
+`ReproductionsIT` waited for every job before it, and all tests in virtual time waited for that, so the limit was added to the whole run.
+
+**Why it did not end is not known.** All of its 2,496 seeds were run again on that commit, four at a time, and each ended. The slowest took 42 s of CPU time, and nothing stayed on the heap. The kernel's log shows no kill for memory.
+Seeds 898 ([bug 4300](bugs/4300-check-moves-the-date-of-a-question.md)) and 1706 failed, which the run had hidden. A usual seed costs 2.2 s, and one with an archive 4.5 s, so the class needs about 6,500 s of CPU time.
+
+- A seed that has used five minutes of CPU time now fails with its number and its stack.
+- For a class that does not end, the report shows both ends of its output, with the seeds that had failed.
+- `PlantedBugsIT` took 1,876 s, since it ran about 30 classes one after another, each to its end. Three now run at a time, and each stops at its first failure.
+- That class, `RandomListenersTest` and the tests in virtual time are kept off the reproductions' cores from the start. So the reproductions do not wait for them, nor they for the reproductions.
+
+Seed 1706 runs out of its 180 virtual seconds about one second before its last split. A wiped replica catches up with 5,500 entries under the tiny limits, at about 55 a second, and no shard is split until it has.
+It had also lost the log once, since the leader keeps a long log only for a follower whose copy was under way when the log outgrew the state. That is not mended.

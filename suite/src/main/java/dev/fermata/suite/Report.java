@@ -1,9 +1,12 @@
 package dev.fermata.suite;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.fermata.suite.Result.Kind;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +42,7 @@ final class Report {
       }
     }
     if (results.stream().noneMatch(it -> it.kind() == Kind.ENDED)) {
-      fail(test.id(), "It did not run to its end: its JVM died or hung.");
+      fail(test.id(), "It did not run to its end: its JVM died or hung.\n" + cluesIn(output));
     } else if (results.size() == 1) {
       fail(test.id(), "It ran no test.");
     } else if (failures.size() == failuresBefore) {
@@ -47,6 +50,18 @@ final class Report {
     }
     if (failures.size() > failuresBefore) {
       out.println("  Its output and its nodes' logs are in " + output);
+    }
+  }
+
+  /** The output without the stacks of a thread dump, of which a failure shows both ends. */
+  private static String cluesIn(Path output) {
+    try {
+      return new String(Files.readAllBytes(output.resolve("output.txt")), UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+          .collect(joining("\n"));
+    } catch (IOException e) {
+      return "Its output cannot be read: " + e;
     }
   }
 
