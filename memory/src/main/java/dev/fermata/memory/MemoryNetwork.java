@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The network between the nodes of one {@link Scheduler}. */
 public final class MemoryNetwork {
@@ -24,6 +25,8 @@ public final class MemoryNetwork {
     long[] delaysMicros(String from, String to, Packet packet);
   }
 
+  private record Link(String to, int lane) {}
+
   private record Listener(Loop loop, Network.Receiver receiver) {}
 
   /** One process's end of the network. */
@@ -32,6 +35,9 @@ public final class MemoryNetwork {
     private final Lanes lanes;
     private final Supplier<String> cluster;
     private final Map<Integer, Listener> listeners = new TreeMap<>();
+
+    /** The packets that wait for another to the same node. */
+    private final Map<Link, List<Packet>> delayed = new HashMap<>();
 
     private Predicate<String> reach = _ -> true;
 
@@ -57,6 +63,27 @@ public final class MemoryNetwork {
         scheduler.after(0, () -> deliver(node, packet));
         return;
       }
+      // As in a real node, each lane has its own link, and a response takes that of its request.
+      var link = new Link(to, packet.hasRequest() ? packet.getReplyLane() : lanes.of(packet));
+      if (packet.getDelayMillis() > 0) {
+        var waiting = delayed.computeIfAbsent(link, _ -> new ArrayList<>());
+        waiting.add(packet);
+        scheduler.after(packet.getDelayMillis(), () -> flush(link, waiting));
+      } else {
+        flush(link, delayed.get(link));
+        transmit(to, packet);
+      }
+    }
+
+    private void flush(Link link, @Nullable List<Packet> waiting) {
+      if (waiting != null && !waiting.isEmpty()) {
+        delayed.remove(link);
+        waiting.forEach(packet -> transmit(link.to(), packet));
+        waiting.clear();
+      }
+    }
+
+    private void transmit(String to, Packet packet) {
       if (!reach.test(to)) {
         return;
       }
@@ -74,6 +101,7 @@ public final class MemoryNetwork {
     /** The machine vanishes, and nobody is told. */
     public void unplug() {
       socketsOf(node).remove(this);
+      delayed.values().forEach(List::clear);
     }
 
     /** The process ends, and its connections are seen to break. */

@@ -31,6 +31,11 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
 
   private static final long CLOSED = Long.MAX_VALUE;
 
+  /**
+   * So many lazy appends and checks are worth an entry of their own, as when starts come in groups.
+   */
+  private static final int FULL_WINDOW = 4;
+
   private record Proposal(Command.Builder command, Consumer<Object> applied) {}
 
   private final Shard shard;
@@ -44,6 +49,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private Loop.Timer windowTimer = () -> {};
   private long windowClosesAtMillis = CLOSED;
   private boolean windowRestsOnForecast;
+  private int lazyInWindow;
 
   private long lastStamp;
   private boolean over;
@@ -101,6 +107,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   @Override
   public void proposeLazily(HomeCommand command, Consumer<HomeResponse> applied) {
     batch(Command.newBuilder().setHome(command), applied, 0);
+    countLazy();
   }
 
   @Override
@@ -129,6 +136,13 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   public void confirmLazily(Runnable confirmed) {
     unconfirmed.add(confirmed);
     closeWindowWithin(0);
+    countLazy();
+  }
+
+  private void countLazy() {
+    if (windowClosesAtMillis != CLOSED && ++lazyInWindow == FULL_WINDOW) {
+      loop.late(this::sendAllThatWaits);
+    }
   }
 
   private void closeWindowWithin(long windowMillis) {
@@ -152,6 +166,10 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
       windowRestsOnForecast = false;
       forecast.onTimeout(loop.millis());
     }
+    sendAllThatWaits();
+  }
+
+  private void sendAllThatWaits() {
     proposeBatchNow();
     closeWindow().forEach(this::confirm);
   }
@@ -165,6 +183,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     if (windowClosesAtMillis != CLOSED) {
       windowClosesAtMillis = CLOSED;
       windowTimer.cancel();
+      lazyInWindow = 0;
     }
     var waited = List.copyOf(unconfirmed);
     unconfirmed.clear();

@@ -255,8 +255,14 @@ public final class Coordinator {
     tickedAtMillis = now;
   }
 
+  /** Has the shards acknowledge their settles at once, for one who waits until it is idle. */
+  public void hurry() {
+    senders.values().forEach(DecisionSender::hurry);
+    forgetSettled();
+  }
+
   /** Proposes to forget the attempts that every shard has settled. */
-  public void forgetSettled() {
+  private void forgetSettled() {
     forgotAtMillis = tickedAtMillis;
     if (forgettable.getAttemptsCount() > 0) {
       propose.accept(HomeCommand.newBuilder().setForget(forgettable.build()).build());

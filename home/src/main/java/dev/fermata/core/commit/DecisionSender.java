@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * The second phase of two-phase commit: sends one home's decisions to one shard, with one batch in
  * flight at a time.
  *
+ * <p>If no other attempt is open at the shard, its acknowledgement may wait for another packet.
+ * That is the next vote at the latest, so it seldom holds up the next batch.
+ *
  * <p>Invariant: the low-water mark never passes an attempt whose decision is unsent, so the shard
  * may treat every earlier attempt as settled. {@link Coordinator} describes the whole protocol.
  */
@@ -42,6 +45,9 @@ final class DecisionSender {
   private final Queue<Participant> unsent = new ArrayDeque<>();
   private final Queue<Participant> inFlight = new ArrayDeque<>();
   private @Nullable PendingRequest sending;
+
+  /** The batch in flight, if its acknowledgement may wait. */
+  private @Nullable Settle lazilyAcknowledged;
 
   /** The last low-water mark sent. The shard drops every hold below it. */
   private AttemptId lowWater = AttemptId.getDefaultInstance();
@@ -68,6 +74,7 @@ final class DecisionSender {
   /** Sends the decision of an attempt that has one. */
   void send(Participant participant) {
     unsent.add(participant);
+    hurry();
     if (!router.isCombining() && !participant.commit().hadTurn()) {
       sendNext();
     } else if (sending == null && unsent.size() == 1) {
@@ -75,7 +82,16 @@ final class DecisionSender {
     }
   }
 
+  /** Repeats a batch whose acknowledgement may be waiting, and asks for that at once. */
+  void hurry() {
+    if (sending != null && lazilyAcknowledged != null) {
+      sending.cancel();
+      ask(lazilyAcknowledged, false);
+    }
+  }
+
   void stop() {
+    lazilyAcknowledged = null;
     unsent.clear();
     if (sending != null) {
       sending.cancel();
@@ -101,7 +117,14 @@ final class DecisionSender {
       invariant(expected, "a shard would be told %s twice, or without a prepare", decision);
     }
     addRanges(batch);
-    sending = router.askSpace(shard, SpaceRequest.newBuilder().setSettle(batch), 0, _ -> onSent());
+    ask(batch.build(), unsettled.isEmpty() && !batch.getUrgent());
+  }
+
+  private void ask(Settle batch, boolean lazily) {
+    lazilyAcknowledged = lazily ? batch : null;
+    long holdMillis = lazily ? router.timings().commit().lazySettleAckMillis : 0;
+    var request = SpaceRequest.newBuilder().setSettle(batch);
+    sending = router.askSpace(shard, request, holdMillis, _ -> onSent());
   }
 
   /**

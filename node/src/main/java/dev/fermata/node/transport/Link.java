@@ -39,6 +39,8 @@ final class Link extends ByteToMessageDecoder {
 
   private static final int TICKS_UNTIL_IDLE = 240;
   private static final int TICKS_WHILE_YOUNG = 4;
+  private static final int BUSY_WRITES_IN_A_TICK = 12;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** Receives a link's packets and events. */
   interface Owner {
@@ -65,7 +67,9 @@ final class Link extends ByteToMessageDecoder {
 
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsent;
-  private Loop.@Nullable Timer delayedFlush;
+  private Loop.Timer delayedFlush = () -> {};
+  private long flushesAtMillis = NEVER;
+  private boolean hasUnsentPacket;
   private boolean flushIsDue;
   private Hello ours;
   private Hello theirs = Hello.getDefaultInstance();
@@ -81,6 +85,8 @@ final class Link extends ByteToMessageDecoder {
   private int owingTicks;
   private int idleTicks;
   private int ageTicks;
+  private int writesInThisTick;
+  private int writesInLastTick;
   private long writes;
   private long retransmissions;
 
@@ -129,14 +135,19 @@ final class Link extends ByteToMessageDecoder {
         && local.getAddress().equals(remote.getAddress());
   }
 
+  /** Whether it writes so often that TCP finds a packet for nearly every acknowledgement. */
+  boolean isBusy() {
+    return writesInLastTick >= BUSY_WRITES_IN_A_TICK;
+  }
+
   boolean wasJustDialled() {
     return dialled && ageTicks < TICKS_WHILE_YOUNG;
   }
 
   void send(Packet packet) {
     idleTicks = 0;
-    awaitsReply = true;
     long ownDelayMillis = packet.getBatched() ? loop.writeDelayMillis() : 0;
+    hasUnsentPacket = true;
     var buffer = outgoing(Math.max(ownDelayMillis, packet.getDelayMillis()));
     if (!ours.getCluster().equals(directory.cluster())) {
       ours = ours.toBuilder().setCluster(directory.cluster()).build();
@@ -172,7 +183,9 @@ final class Link extends ByteToMessageDecoder {
   private ByteBuf outgoing(long withinMillis) {
     if (withinMillis == 0) {
       flushSoon();
-    } else if (unsent == null) {
+    } else if (!flushIsDue && loop.millis() + withinMillis < flushesAtMillis) {
+      flushesAtMillis = loop.millis() + withinMillis;
+      delayedFlush.cancel();
       delayedFlush = loop.after(withinMillis, this::flushSoon);
     }
     if (unsent == null) {
@@ -182,9 +195,9 @@ final class Link extends ByteToMessageDecoder {
   }
 
   private void flushSoon() {
-    if (delayedFlush != null) {
+    if (flushesAtMillis != NEVER) {
+      flushesAtMillis = NEVER;
       delayedFlush.cancel();
-      delayedFlush = null;
     }
     if (!flushIsDue) {
       flushIsDue = true;
@@ -197,9 +210,12 @@ final class Link extends ByteToMessageDecoder {
     if (greeted && channel != null && unsent != null) {
       var bytes = compresses ? CompressedFrames.ifShorter(unsent) : unsent;
       unsent = null;
+      awaitsReply |= hasUnsentPacket;
+      hasUnsentPacket = false;
       owesKeepAlive = false;
       owingTicks = 0;
       writes++;
+      writesInThisTick++;
       owner.wrote(bytes.readableBytes());
       channel.writeAndFlush(bytes, channel.voidPromise());
     }
@@ -223,6 +239,8 @@ final class Link extends ByteToMessageDecoder {
 
   void tick() {
     ageTicks++;
+    writesInLastTick = writesInThisTick;
+    writesInThisTick = 0;
     if (greeted && isFromTwin() != directory.isTwin(theirs)) {
       close(new IOException("the cluster has since chosen another machine for its id"));
     } else if (awaitsReply && ++silentTicks > TICKS_UNTIL_SILENT) {
@@ -237,7 +255,7 @@ final class Link extends ByteToMessageDecoder {
     } else if (owesKeepAlive && ++owingTicks >= TICKS_UNTIL_KEEP_ALIVE) {
       Frame.write(outgoing(0), Kind.KEEP_ALIVE);
     }
-    if (!bulk && idleTicks <= TICKS_UNTIL_KEEP_ALIVE) {
+    if (!bulk && !isBusy() && idleTicks <= TICKS_UNTIL_KEEP_ALIVE) {
       delayAcknowledgements();
     }
   }

@@ -93,6 +93,11 @@ final class Links implements Link.Owner {
     return link == null || link.unsentBytes() < CONGESTED_BYTES;
   }
 
+  boolean isBusy(String node) {
+    var link = ordinary.get(node);
+    return link != null && link.isBusy();
+  }
+
   Network.Traffic takeTraffic(String node) {
     var link = ordinary.get(node);
     return link == null ? Network.Traffic.NONE : link.takeTraffic();

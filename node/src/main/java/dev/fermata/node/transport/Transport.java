@@ -149,7 +149,7 @@ public final class Transport {
     private void route(String node, Packet packet, boolean bulk) {
       if (node.equals(directory.self())) {
         mailboxes.get(lanes.of(packet)).carry(node, packet);
-      } else if (!bulk && returnsByAnotherLane(packet)) {
+      } else if (!bulk && returnsByAnotherLane(node, packet)) {
         outboxes.get(lanes.of(packet)).carry(node, packet);
       } else {
         links.send(node, packet, bulk);
@@ -159,11 +159,13 @@ public final class Transport {
     /**
      * A response takes the link by which its request came, so that it acknowledges the request too.
      * It must pass between two lanes at one end or the other. A large one stays with its own lane,
-     * whose backpressure has allowed it.
+     * whose backpressure has allowed it. So does any between nodes that talk all the time, where it
+     * shares a write with others.
      */
-    private boolean returnsByAnotherLane(Packet packet) {
+    private boolean returnsByAnotherLane(String node, Packet packet) {
       return packet.hasResponse()
           && lanes.of(packet) != lane
+          && !links.isBusy(node)
           && !packet.hasRelay()
           && packet.getSerializedSize() <= MAX_PROMPT_BYTES;
     }

@@ -114,6 +114,18 @@ class TransportTest {
     }
   }
 
+  @Test
+  void aDelayedPacketLeavesByTheEarliestDeadlineOfThoseThatWait() throws Exception {
+    a.send("b", packet(0, 0));
+    b.arrivals.take();
+    var patient = packet(0, 1).toBuilder().setDelayMillis(3_600_000).build();
+    var lessPatient = packet(0, 2).toBuilder().setDelayMillis(5).build();
+    a.send("b", patient);
+    a.send("b", lessPatient);
+    assertThat(b.arrivals.take().packet()).isEqualTo(patient);
+    assertThat(b.arrivals.take().packet()).isEqualTo(lessPatient);
+  }
+
   /** The two lanes' links would otherwise each carry one direction, and acknowledge it apart. */
   @Test
   void aResponseReturnsByTheLinkOfTheLaneThatAsked() throws Exception {

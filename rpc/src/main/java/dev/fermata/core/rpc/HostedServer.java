@@ -50,7 +50,10 @@ final class HostedServer {
       this.batched = request.getBatched();
       this.copies = request.getCopies();
       this.delayMillis =
-          Math.clamp(request.getDelayMillis(), 0, RpcTimings.MAX_ADVISED_DELAY_MILLIS);
+          Math.max(
+              Math.clamp(request.getDelayMillis(), 0, RpcTimings.MAX_ADVISED_DELAY_MILLIS),
+              Math.clamp(
+                  request.getResponseDelayMillis(), 0, RpcTimings.MAX_RESPONSE_DELAY_MILLIS));
     }
 
     @Override

@@ -251,6 +251,7 @@ final class OpenRequests {
     // A settle may wait for a batch, since its commit has been acknowledged already.
     var space = ask.request.getSpace();
     packet.setBatched(space.hasSettle() && !space.getSettle().getUrgent());
+    packet.setResponseDelayMillis(space.hasSettle() ? (int) ask.holdMillis : 0);
     if (packet.getBatched() || (space.hasCheck() && !space.getCheck().hasPosition())) {
       packet.setDelayMillis(leaders.advisedDelayMillis(ask.group));
     }

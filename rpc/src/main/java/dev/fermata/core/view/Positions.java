@@ -68,6 +68,9 @@ public final class Positions implements Sequencer {
 
   private boolean sendIsDue;
 
+  /** Whether it is gathering for others. Their requests must not be passed from proxy to proxy. */
+  private boolean isProxy;
+
   /** How many of those that are gathering can still wait, until the timer fires. */
   private int lazyAskers;
 
@@ -105,10 +108,10 @@ public final class Positions implements Sequencer {
     }
   }
 
-  /** Like {@link #nextBatched}, but waits a little for another caller, rather than load a proxy. */
+  /** Like {@link #next}, but waits a little for another caller, rather than load a proxy. */
   void nextLazily(Consumer<Position> then) {
     if (proxies.choose(router.view()) == null) {
-      nextBatched(then);
+      next(then);
       return;
     }
     gathering.add(askerForOne(then));
@@ -133,6 +136,7 @@ public final class Positions implements Sequencer {
     if (gathering.size() >= MAX_GATHERED_FOR_OTHERS) {
       return;
     }
+    isProxy = true;
     raiseTo(request.getIncrement().getAtLeast());
     var answer = Packet.newBuilder().setLane(request.getReplyLane()).setId(request.getId());
     gathering.add(
@@ -207,7 +211,8 @@ public final class Positions implements Sequencer {
     var batch = new Batch(nextId++, gathering);
     gathering = new ArrayList<>();
     inFlight.put(batch.id, batch);
-    batch.start(proxies.choose(router.view()));
+    batch.start(isProxy ? null : proxies.choose(router.view()));
+    isProxy = false;
   }
 
   /**

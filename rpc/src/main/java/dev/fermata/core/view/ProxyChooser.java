@@ -65,7 +65,8 @@ final class ProxyChooser {
       proxies = proxiesIn(newest);
       lanes = Math.max(1, Views.node(newest, self).map(NodeInfo::getLanes).orElse(1));
     }
-    return current();
+    var proxy = current();
+    return self.equals(proxy) ? null : proxy;
   }
 
   long patienceMillis() {
@@ -109,10 +110,14 @@ final class ProxyChooser {
     return proxies.get(Math.floorMod(lane * shared + spread % shared + turn, proxies.size()));
   }
 
-  /** A voter uses no proxy. The control leader is none, since it has every node's heartbeats. */
+  /**
+   * A voter uses no proxy unless voters are a small part of the cluster. The control leader is
+   * none, since it has every node's heartbeats.
+   */
   private List<String> proxiesIn(View view) {
     var control = view.getGroups(Groups.CONTROL);
-    if (control.getReplicasList().contains(self)) {
+    if (control.getReplicasList().contains(self)
+        && view.getNodesCount() <= 2 * control.getReplicasCount()) {
       return List.of();
     }
     return control.getReplicasList().stream()

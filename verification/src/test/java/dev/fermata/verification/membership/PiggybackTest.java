@@ -17,7 +17,7 @@ class PiggybackTest {
   private final Fleet fleet = new Fleet(1, 0);
   private final Shop shop = new Shop(fleet);
 
-  /** Those are a decision and up to two holds, some of which share an entry by chance. */
+  /** Those are a decision and 1.7 holds, since both keys may be on one of the three shards. */
   @Test
   void aPurchaseMakesHardlyAnyEntryButItsUrgentOnes() {
     int shards = 3;
@@ -28,7 +28,7 @@ class PiggybackTest {
     buyFor(3_000, shards);
 
     double purchases = shop.committed - committedBefore;
-    assertThat((entries(shards) - entriesBefore) / purchases).isBetween(1.0, 2.2);
+    assertThat((entries(shards) - entriesBefore) / purchases).isBetween(1.0, 2.7);
   }
 
   /** Its own commits are frequent, but none can come while it waits. */

@@ -8,6 +8,9 @@ public final class CommitTimings extends TimingGroup {
   /** How often a shard asks the homes about holds that have no decision yet. */
   public final long inDoubtSweepMillis = vary(250);
 
+  /** How long a shard may hold its acknowledgement of a settle, for another packet to the home. */
+  public final long lazySettleAckMillis = vary(250);
+
   /** How long a home waits for an entry that its forgets can share. */
   public final long forgetGapMillis = vary(2_000);
 

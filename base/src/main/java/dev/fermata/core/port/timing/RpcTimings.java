@@ -8,6 +8,9 @@ public final class RpcTimings extends TimingGroup {
   /** Far below the silence after which a node is pinged. */
   public static final int MAX_ADVISED_DELAY_MILLIS = 32;
 
+  /** The longest that a response is held for another packet, whatever its request allows. */
+  public static final int MAX_RESPONSE_DELAY_MILLIS = 500;
+
   /** The step in which the router and the relays count time. */
   public static final long TICK_MILLIS = 50;
 

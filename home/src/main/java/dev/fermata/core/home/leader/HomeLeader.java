@@ -231,7 +231,7 @@ public final class HomeLeader implements Home.Listener {
   public void tickReadOnly() {
     purger.stop();
     coordinator.tick(loop.millis());
-    coordinator.forgetSettled();
+    coordinator.hurry();
     longPolls.tick();
     dispatcher.tickReadOnly();
   }
@@ -364,7 +364,7 @@ public final class HomeLeader implements Home.Listener {
    */
   public boolean hasSettledItsAttempts() {
     coordinator.tick(loop.millis());
-    coordinator.forgetSettled();
+    coordinator.hurry();
     return coordinator.isIdle();
   }
 
