@@ -1,5 +1,6 @@
 package dev.fermata.core.shard;
 
+import dev.fermata.core.admission.WriteDelay;
 import dev.fermata.core.home.task.HomeLog;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
@@ -43,6 +44,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
   private final Loop loop;
   private final ShardClock shardClock;
   private final LongSupplier clock;
+  private final WriteDelay writeDelay;
   private final List<Proposal> batched = new ArrayList<>();
   private final List<Runnable> unconfirmed = new ArrayList<>();
   private final PiggybackForecast forecast;
@@ -59,6 +61,7 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     this.log = shard.log;
     this.loop = shard.loop;
     this.shardClock = shard.clock;
+    this.writeDelay = new WriteDelay(shard.scheduler);
     this.clock = shardClock.lead(log.quietMillis());
     this.lastStamp = clock.getAsLong();
     this.forecast = new PiggybackForecast(loop.timings().shard(), loop.millis());
@@ -215,10 +218,12 @@ final class Term implements HomeLog, SpaceLeader.Host, JarStoreLeader.Host {
     lastStamp = command.getTime();
     // A shard split calls end() although this node stays the Raft leader. Proposals made before
     // that are still applied, but their callbacks must not run.
+    long proposedAtMillis = loop.millis();
     log.propose(
         command.build(),
         result -> {
           if (!over) {
+            writeDelay.applied(proposedAtMillis);
             applied.accept(result);
           }
           for (int i = 0; i < confirmations.size() && !over; i++) {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,42 @@ class LaneSchedulerTest {
     }
     loop.runFor(200);
     assertThat(Integer.signum(scheduler.limit() - resting)).isEqualTo(grows ? 1 : -1);
+  }
+
+  @Test
+  void whileWritesStandInAQueueStartsWaitAndAcceptedWorkDoesNot() {
+    var writes = new WriteDelay(scheduler);
+    writeFor(500, 2, writes);
+    IntStream.range(0, 20).forEach(i -> writeFor(100, 50 + 10 * i, writes));
+    started.clear();
+    for (int i = 0; i < 8; i++) {
+      offer(Priority.START, Flows.CLIENTS, "start", 100);
+      offer(Priority.RESUME, ++flows, "resume", 100);
+    }
+    loop.runFor(0);
+    assertThat(started).hasSize(8).containsOnly("resume");
+  }
+
+  @Test
+  void writesThatAreOnlySlowSoonHoldNoStartBack() {
+    var writes = new WriteDelay(scheduler);
+    writeFor(500, 2, writes);
+    loop.runFor(100);
+    writeFor(500, 100, writes);
+    started.clear();
+    for (int i = 0; i < BUDGETS.minLimit() - 1; i++) {
+      offer(Priority.START, Flows.CLIENTS, "start", 100);
+    }
+    loop.runFor(0);
+    assertThat(started).hasSize(BUDGETS.minLimit() - 1);
+  }
+
+  private void writeFor(long millis, long eachMillis, WriteDelay writes) {
+    for (long at = 0; at < millis; at += 10) {
+      writes.applied(loop.millis() - eachMillis);
+      scheduler.slice(Flows.NONE, () -> {});
+      loop.runFor(10);
+    }
   }
 
   @Test

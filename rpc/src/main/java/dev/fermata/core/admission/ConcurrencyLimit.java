@@ -11,6 +11,10 @@ import dev.fermata.core.port.timing.AdmissionTimings;
  * mostly because it waits for a core, and its work in progress mostly waits for the network. A
  * lower limit would cure neither, and would refuse starts that it has time for.
  *
+ * <p>A machine can also be full outside its lanes: in its network, its disk or its followers. So
+ * the limit for starts falls further, as low as one, while the lane's writes {@link WriteDelay
+ * stand in a queue}. Accepted work keeps its room. See journal/write-delay.md.
+ *
  * <p>A limit on the rate of starts oscillates, since half of a purchase's cost comes a second after
  * its start. A limit on work in progress does not: when the commits come, they use the capacity and
  * so delay new starts.
@@ -28,9 +32,16 @@ final class ConcurrencyLimit {
   /** A lane that is late at a lower use may be blocked by its own work, as on reads from disk. */
   private static final double LEAST_USE = 0.5;
 
+  /** It is sent, stored and acknowledged, and then applied. Those turns' lag has its own target. */
+  private static final int TURNS_OF_A_WRITE = 4;
+
   private final Budgets budgets;
   private final AdmissionTimings timings;
   private double limit;
+  private double boundForStarts;
+  private double recentLagMillis;
+  private long writeDelayMillis;
+  private boolean hasNewWriteDelay;
   private long steppedAt;
   private boolean heldWorkBack;
 
@@ -38,6 +49,7 @@ final class ConcurrencyLimit {
     this.timings = timings;
     this.budgets = budgets;
     this.limit = budgets.idleLimit();
+    this.boundForStarts = budgets.maxLimit();
     this.steppedAt = now;
   }
 
@@ -50,6 +62,21 @@ final class ConcurrencyLimit {
     return Math.max(limit, budgets.minLimit());
   }
 
+  double forStarts() {
+    return Math.min(limit, boundForStarts);
+  }
+
+  /** The least delay of a step counts, since a queue that stands delays every write. */
+  void noteWriteDelay(long millis) {
+    writeDelayMillis = hasNewWriteDelay ? Math.min(writeDelayMillis, millis) : millis;
+    hasNewWriteDelay = true;
+  }
+
+  /** Takes back a fall of the limit for starts that has proved to be in vain. */
+  void restore(double forStarts) {
+    boundForStarts = Math.max(boundForStarts, forStarts);
+  }
+
   void heldWorkBack() {
     heldWorkBack = true;
   }
@@ -59,8 +86,9 @@ final class ConcurrencyLimit {
    *
    * @param use the part of its time in which the lane computes
    * @param shared whether several namespaces use the lane
+   * @param inProgress a limit that fell from far above this would take long to have any effect
    */
-  boolean step(long now, long lagMillis, double use, boolean shared) {
+  boolean step(long now, long lagMillis, double use, boolean shared, int inProgress) {
     long steps = (now - steppedAt) / timings.limitStepMillis;
     if (steps == 0) {
       return false;
@@ -77,9 +105,23 @@ final class ConcurrencyLimit {
       limit = budgets.idleLimit() + (limit - budgets.idleLimit()) * kept;
     }
     limit = Math.clamp(limit, floor, budgets.maxLimit());
+    followWrites(lagMillis, inProgress);
     steppedAt = now;
     heldWorkBack = false;
     return true;
+  }
+
+  /** A write has passed through earlier turns, so their lag counts and not only the latest. */
+  private void followWrites(long lagMillis, int inProgress) {
+    recentLagMillis = Math.max((double) lagMillis, recentLagMillis / CHANGE);
+    double allowedMillis =
+        (double) timings.writeDelayMillis + TURNS_OF_A_WRITE * Math.floor(recentLagMillis);
+    double bound =
+        (double) writeDelayMillis > allowedMillis
+            ? Math.min(boundForStarts, inProgress) / CHANGE
+            : boundForStarts * CHANGE;
+    boundForStarts = Math.clamp(bound, 1, budgets.maxLimit());
+    hasNewWriteDelay = false;
   }
 
   /**

@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * turn. While there is room, a task runs in the turn of the event loop in which it was submitted.
  *
  * <p>There is room while the work in progress is below the {@link ConcurrencyLimit}, and the turn's
- * time slice is not used up. That limit is the only measure of overload. A home passes it on to the
- * nodes that clients ask, by telling them when it {@link Tenant#hasEnoughStarts has enough starts}.
- * So the excess waits and is refused there, and here a refusal only bounds memory and time.
+ * time slice is not used up. That limit is the only measure of this machine's overload. A home
+ * passes it on to the nodes that clients ask, by telling them when it {@link Tenant#hasEnoughStarts
+ * has enough starts}. So the excess waits and is refused there, and here a refusal only bounds
+ * memory and time.
  *
  * <p>A flow's share is measured in cost. Large requests are one flow, in which each counts as many
  * tasks by its size, and for longer by the {@link LargePermit time that it takes}.
@@ -382,7 +383,7 @@ public final class LaneScheduler {
   }
 
   private void followLimit(long now) {
-    if (limit.step(now, loop.lagMillis(), loop.use(), shares.areSeveralInUse())) {
+    if (limit.step(now, loop.lagMillis(), loop.use(), shares.areSeveralInUse(), inProgress.size)) {
       followCommitWait(now);
       shares.noteBusy(
           (int) tenants.stream().map(it -> it.team).filter(Objects::nonNull).distinct().count());

@@ -193,9 +193,10 @@ public final class Tenant {
 
   boolean hasRoomFor(Priority priority) {
     if (priority == Priority.START && team != null && this == team.clients && team.isCrowded()) {
-      return queue(priority).inProgress() < STARTS_BESIDE_A_CROWD * limit.value();
+      return queue(priority).inProgress() < STARTS_BESIDE_A_CROWD * limit.forStarts();
     }
-    double room = priority.laneShare * limit.value();
+    double room =
+        priority.laneShare * (priority == Priority.START ? limit.forStarts() : limit.value());
     int parties = Math.max(lane.tenants.size(), tasksInProgress < lane.inProgress.size ? 2 : 1);
     return tasksInProgress < room / parties || lane.inProgress.size < room;
   }

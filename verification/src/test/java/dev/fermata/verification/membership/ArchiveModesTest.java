@@ -216,7 +216,10 @@ class ArchiveModesTest {
     old.store.setFull(true);
     setMode(old, Mode.BACKUP);
     old.fleet.scheduler.runFor(2_000);
-    assertThat(old.<Status>told(then -> old.put("k", then))).isInstanceOf(Outcome.Unknown.class);
+    assertThat(old.<Status>told(then -> old.put("k", then)))
+        .isInstanceOf(Outcome.Refused.class)
+        .asString()
+        .contains("The standby's archive is not advancing");
     assertThat(old.stopArchive(true)).isInstanceOf(Outcome.Refused.class);
 
     old.store.setFull(false);

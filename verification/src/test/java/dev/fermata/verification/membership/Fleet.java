@@ -38,6 +38,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -89,6 +90,9 @@ final class Fleet {
   /** Which packets are lost, given their receiver. */
   BiPredicate<String, Packet> dropped = (_, _) -> false;
 
+  /** How many microseconds a packet between two nodes waits in their machines' queues. */
+  ToLongBiFunction<String, String> queueMicros = (_, _) -> 0;
+
   private final MemoryNetwork network;
   private final Shard.Settings shardSettings;
 
@@ -139,6 +143,7 @@ final class Fleet {
       return new long[0];
     }
     long delay = random.nextLong(200, 300) + 1_000 * extraDelayMillis.getOrDefault(from, 0L);
+    delay += queueMicros.applyAsLong(from, to);
     boolean repeatedLate = random.nextDouble() < loss;
     return repeatedLate ? new long[] {delay, random.nextLong(3_000_000)} : new long[] {delay};
   }

@@ -56,6 +56,18 @@ public final class AdmissionTimings extends TimingGroup {
   /** A home whose starts wait for longer than this asks the doors for fewer. */
   public final long startQueueMillis = vary(50);
 
+  /** The limit shrinks while every write stands in queues for longer than this. */
+  public final long writeDelayMillis = startQueueMillis / 2;
+
+  /** Writes whose times differ by no more than this take equally long. */
+  public final long writeJitterMillis = writeDelayMillis / 8;
+
+  /**
+   * The quickest write is remembered for once or twice this long. So if all writes become slower
+   * for good, as when a near follower dies, the starts that this holds back are not refused.
+   */
+  public final long leastWriteMillis = doorWaitMillis / 2;
+
   /**
    * While answers wait for longer than this, a workflow that expects more is not woken for each.
    */
