@@ -4,6 +4,6 @@
 
 **Likely cause.** The homes let starts in at about eight times their later pace for the first 1.5 s. The [pace](../owed-answers.md#in-the-simulation) begins only once late answers show the queue, and this pool is so slow that the queue is longer than the timeout by then. We did not confirm that.
 
-**Why it is open.** It was found too late to change any timing. It fails at the same moment on a3a5c52e2.
+**Fix.** The likely cause was right in part: the old detector needed two rounds of 16 posts, which at ten starts a second is long. `AnswerDelay` needs a run of eight late answers. On this seed the ages now peak at 1.3 s, against a timeout of 4 s. [One pacer](../one-pacer.md) has the options, the wrong guesses and the costs.
 
-**Test.** `SuddenFloodTest`, which is expected to fail.
+**Test.** `SuddenFloodTest`, whose mark is gone.

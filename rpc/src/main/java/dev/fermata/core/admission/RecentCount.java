@@ -1,8 +1,8 @@
 package dev.fermata.core.admission;
 
-/** How many events there had been by each moment of the last few seconds. */
+/** How many events there had been by each moment of the last 40 s. */
 public final class RecentCount {
-  private static final int SLOTS = 512;
+  private static final int SLOTS = 2_048;
   private static final long SLOT_MILLIS = 20;
 
   /** How far back {@link #countAt} can tell. */
@@ -32,6 +32,10 @@ public final class RecentCount {
     }
     slot = current;
     count++;
+  }
+
+  public long count() {
+    return count;
   }
 
   public double countAt(long millis) {

@@ -12,7 +12,6 @@ class LaterLimitedCallTest {
   }
 
   @Test
-  @KnownBug(number = 3653, failsWith = "those that timed out")
   void alsoIfItIsAskedAfterTheQuote() {
     assertThatLaterWorkflowsCommit("quoteThenCheck");
   }

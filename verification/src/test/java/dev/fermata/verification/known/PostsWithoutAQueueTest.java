@@ -8,8 +8,6 @@ import org.junit.jupiter.api.Test;
 
 /** A bank posts its answers after times that do not depend on its load. The cluster is idle. */
 class PostsWithoutAQueueTest {
-  private static final String FALLING_BEHIND = "answers that 'bank' posts are falling behind";
-
   private final Surge surge = Surge.unlimited();
 
   @Test
@@ -18,7 +16,6 @@ class PostsWithoutAQueueTest {
   }
 
   @Test
-  @KnownBug(number = 3650, failsWith = FALLING_BEHIND)
   void alsoIfTheAnswersTakeVaryingTimes() {
     var random = surge.scheduler.newRandom();
     assertThatBatchesAreAccepted(() -> random.nextLong(200, 6_000));
@@ -30,9 +27,21 @@ class PostsWithoutAQueueTest {
   }
 
   @Test
-  @KnownBug(number = 3651, failsWith = FALLING_BEHIND)
   void alsoSoonAfterASlowSpell() {
     assertThatStartsAreAcceptedAfterASpell(6_000);
+  }
+
+  @Test
+  void aServiceThatHasOnlyBecomeSlowerDelaysNoStart() {
+    long slowAt = surge.scheduler.millis() + 25_000;
+    surge.services =
+        (post, respond) ->
+            surge.postLater(post, respond, surge.scheduler.millis() < slowAt ? 1_000 : 9_000);
+
+    surge.offer(20 * 70, 70_000, "check", Surge.order(60));
+
+    assertThatAllWereAccepted(surge.offersSince(0));
+    assertThat(surge.offersSince(0)).allMatch(it -> it.waitMillis() < 100);
   }
 
   private void assertThatBatchesAreAccepted(LongSupplier answerMillis) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 /** A seed of the story {@code PostedFlood}, whose service posts its answers slowly. */
 class SuddenFloodTest {
   @Test
-  @KnownBug(number = 2050, failsWith = "was accepted, and aborted as too-few-quotes")
   void whatIsAcceptedInTheFirstSecondsOfAFloodDoesNotTimeOut() {
     var report = Simulation.run(3_000_000_002_013L);
 

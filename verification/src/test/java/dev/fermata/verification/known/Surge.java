@@ -31,7 +31,7 @@ final class Surge {
   private static final ByteString EMPTY = ByteString.copyFromUtf8("{}");
 
   /** A start that has had its response. */
-  record Offer(String id, long atMillis, Outcome<Status> outcome) {
+  record Offer(String id, long atMillis, long waitMillis, Outcome<Status> outcome) {
     boolean isAccepted() {
       return outcome instanceof Outcome.Done;
     }
@@ -46,9 +46,13 @@ final class Surge {
   private int offered;
 
   private Surge(Map<String, Integer> limits, Map<String, CallRate> rates) {
+    this("http://bank", limits, rates);
+  }
+
+  private Surge(String bank, Map<String, Integer> limits, Map<String, CallRate> rates) {
     cluster = new SoloCluster(1, 1, _ -> this::serve);
     scheduler = cluster.scheduler();
-    var urls = Map.of("bank", "http://bank", "shop", "http://shop");
+    var urls = Map.of("bank", bank, "shop", "http://shop");
     var settings = new ServiceSettings(urls, limits, rates, Set.of());
     var jar = Program.pack(List.of(SurgeShop.class));
     cluster.<Admin.Deployed>done(then -> cluster.lane().admin().deploy(jar, settings, then));
@@ -57,6 +61,10 @@ final class Surge {
 
   static Surge unlimited() {
     return new Surge(Map.of(), Map.of());
+  }
+
+  static Surge withPulledBank() {
+    return new Surge("pull", Map.of(), Map.of());
   }
 
   static Surge withBankLimit(int limit) {
@@ -117,7 +125,9 @@ final class Surge {
   private void offerOne(String type, ByteString input) {
     var id = "w" + offered++;
     long at = scheduler.millis();
-    clients().start(id, type, input, "", it -> offers.add(new Offer(id, at, it)));
+    clients()
+        .start(
+            id, type, input, "", it -> offers.add(new Offer(id, at, scheduler.millis() - at, it)));
   }
 
   /** As a real transport does, this gives a request up at its timeout. */

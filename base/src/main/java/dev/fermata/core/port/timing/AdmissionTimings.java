@@ -79,11 +79,8 @@ public final class AdmissionTimings extends TimingGroup {
   /** For how long a crowd's answers may keep such workflows asleep, while they expect more. */
   public final long rushMillis = 6 * sleeperMillis;
 
-  /** The ages of posted answers are averaged over this long, or longer if they are few. */
-  public final long postRoundMillis = startQueueMillis;
-
-  /** For how long a home remembers how soon a service posts its answers, once it posts none. */
-  public final long forgetPostsMillis = 12 * doorWaitMillis;
+  /** A type's pace outlasts its queue by this long, and by a few times the way to that queue. */
+  public final long paceMemoryMillis = vary(2_000);
 
   /**
    * The starts that feed a busy shard keep to their rate over this time. It must be well over the

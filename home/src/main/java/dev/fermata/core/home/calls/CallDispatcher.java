@@ -274,6 +274,11 @@ public final class CallDispatcher implements LeaderTask, CallQueue.Listener {
   }
 
   @Override
+  public void cancelled(String name) {
+    service(name).held.cancelled();
+  }
+
+  @Override
   public void succeeded(String name, long millis) {
     service(name).succeeded(millis);
     monitor.attempted(name, Monitor.Attempted.SUCCEEDED);

@@ -7,19 +7,47 @@ import dev.fermata.core.schema.DeliveryState.Stage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the failed attempts of one service's calls, up to a few in each second. */
+/** Logs one service's troubles, and its failed attempts up to a few in each second. */
 final class FailureLog {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceCalls.class);
   private static final int MAX_LOG_LINES_A_SECOND = 10;
 
+  private final int shard;
+  private final String service;
   private final HomeLog homeLog;
   private final Loop loop;
   private long loggingSecond;
   private int logLines;
+  private boolean warnedOfAddress;
 
-  FailureLog(HomeLog homeLog, Loop loop) {
+  FailureLog(int shard, String service, HomeLog homeLog, Loop loop) {
+    this.shard = shard;
+    this.service = service;
     this.homeLog = homeLog;
     this.loop = loop;
+  }
+
+  void wentDown(String lastError) {
+    LOG.warn(
+        "shard {}: '{}' keeps failing, so its calls wait while a few probe it. Last error: {}",
+        shard,
+        service,
+        lastError);
+  }
+
+  void cameBack() {
+    LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, service);
+  }
+
+  void noteAddress(boolean known) {
+    if (!known && !warnedOfAddress) {
+      LOG.warn(
+          "shard {}: calls of '{}' wait, since it has no address. Deploy with --service {}=URL.",
+          shard,
+          service,
+          service);
+    }
+    warnedOfAddress = !known;
   }
 
   void add(CallReport call) {

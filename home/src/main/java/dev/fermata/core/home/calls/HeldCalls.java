@@ -1,5 +1,6 @@
 package dev.fermata.core.home.calls;
 
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,21 +10,24 @@ import java.util.function.LongSupplier;
  */
 public final class HeldCalls {
   /** Once it has seen this many calls and this much time, it halves the weight of both. */
-  private static final int CALLS_REMEMBERED = 32;
+  private static final int CALLS_REMEMBERED = 8;
 
-  private static final long MILLIS_REMEMBERED = 1_000;
+  private static final long MILLIS_REMEMBERED = 2_000;
 
   private final LongSupplier count;
+  private final DoubleSupplier leastMillisPerCall;
   private double busyMillis;
-  private double sent;
+  private double left;
+  private double cancelled;
   private long tickedAt;
 
-  HeldCalls(LongSupplier count, long now) {
+  HeldCalls(LongSupplier count, DoubleSupplier leastMillisPerCall, long now) {
+    this.leastMillisPerCall = leastMillisPerCall;
     this.count = count;
     this.tickedAt = now;
   }
 
-  public long count() {
+  private long count() {
     return count.getAsLong();
   }
 
@@ -32,23 +36,37 @@ public final class HeldCalls {
   }
 
   public double waitMillis() {
-    return isEmpty() ? 0 : (count() + 1) * millisPerCall();
+    return isEmpty() ? 0 : (count() + 1) * Math.max(millisPerCall(), leastMillisPerCall());
   }
 
   /** Counts as if one more were about to leave, so it grows while none does. */
   public double millisPerCall() {
-    return busyMillis / (sent + 1);
+    return busyMillis / (left + 1);
+  }
+
+  /**
+   * The quickest pace that the service's rate or limit allows, or 0. It needs no queue. It does not
+   * hold for calls that their workflows often do without.
+   */
+  public double leastMillisPerCall() {
+    return 4 * cancelled > left ? 0 : leastMillisPerCall.getAsDouble();
   }
 
   void sent(int calls) {
-    sent += calls;
+    left += calls;
+  }
+
+  void cancelled() {
+    left++;
+    cancelled++;
   }
 
   void tick(long now) {
     busyMillis += count() == 0 ? 0 : (double) (now - tickedAt);
     tickedAt = now;
-    if (sent >= CALLS_REMEMBERED && busyMillis >= MILLIS_REMEMBERED) {
-      sent /= 2;
+    if (left >= CALLS_REMEMBERED && busyMillis >= MILLIS_REMEMBERED) {
+      left /= 2;
+      cancelled /= 2;
       busyMillis /= 2;
     }
   }

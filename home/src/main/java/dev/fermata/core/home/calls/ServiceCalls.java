@@ -2,7 +2,7 @@ package dev.fermata.core.home.calls;
 
 import com.google.protobuf.ByteString;
 import dev.fermata.core.admission.MemoryBudget;
-import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.AwaitedCall;
 import dev.fermata.core.home.state.CallQueue;
 import dev.fermata.core.home.state.CallQueue.Section;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -31,13 +31,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One home's calls to one service: how many may go, and which of those that wait go next. */
 final class ServiceCalls {
-  private static final Logger LOG = LoggerFactory.getLogger(ServiceCalls.class);
-
   /**
    * The limit on calls in flight to one service from one home, if the deploy gave the service no
    * limit.
@@ -77,6 +73,7 @@ final class ServiceCalls {
   private final int shard;
   private final WorkflowTable workflows;
   private final CallQueue queue;
+  private final CallCounts counts;
   private final HomeLog homeLog;
   private final Router router;
   private final Loop loop;
@@ -98,8 +95,7 @@ final class ServiceCalls {
   /** For each section, a lower bound on the due times. Scans begin there, to skip deleted keys. */
   final long[] earliestDue = new long[Section.values().length];
 
-  /** For how long a successful request has lately kept its place. */
-  private double usualMillis;
+  private final UsualTime usualTime;
 
   /** Since then, scans may have passed over calls that were too late. It is 0 if none has. */
   private long passedOverAt;
@@ -135,8 +131,6 @@ final class ServiceCalls {
   /** A new leader gives the service the benefit of the doubt. */
   private long respondedAt;
 
-  private boolean warnedOfAddress;
-
   ServiceCalls(
       String name,
       int shard,
@@ -150,20 +144,22 @@ final class ServiceCalls {
     this.shard = shard;
     this.workflows = workflows;
     this.queue = workflows.callQueue();
+    this.counts = new CallCounts(queue, name);
     this.homeLog = homeLog;
     this.router = router;
     this.loop = loop;
-    failureLog = new FailureLog(homeLog, loop);
+    failureLog = new FailureLog(shard, name, homeLog, loop);
     permits = new Permits(name, shard, router, loop, dispatch);
     health = new ServiceHealth(loop.timings().workflow(), loop.millis());
-    held = new HeldCalls(this::waitingForATurn, loop.millis());
+    held = new HeldCalls(this::waitingForATurn, this::leastMillisPerCall, loop.millis());
+    usualTime = new UsualTime(loop.millis());
     memory = new CallMemory(budget);
     respondedAt = loop.millis();
     usedAt = loop.millis();
   }
 
   private long count(Section section) {
-    return queue.count(name, section);
+    return counts.in(section);
   }
 
   /** The calls to a service that is down wait for that service, and hold no start back. */
@@ -172,7 +168,16 @@ final class ServiceCalls {
       return 0;
     }
     long owed = count(Section.DETACHED_NEW) + count(Section.ENDING_NEW);
+    if (earliestDue[Section.EARLY_RETRY.ordinal()] <= homeLog.now()) {
+      owed += count(Section.EARLY_RETRY);
+    }
     return count(Section.HELD) + (isScarce() ? owed : 0);
+  }
+
+  private double leastMillisPerCall() {
+    var rate = ServiceLimits.rate(router.view(), name);
+    double byRate = rate.getCalls() == 0 ? 0 : (double) rate.getMillis() / rate.getCalls();
+    return Math.max(byRate, limit() < MAX_IN_FLIGHT ? usualTime.millis() / limit() : 0);
   }
 
   /** Whether one call's turn is lost to the others. */
@@ -186,12 +191,8 @@ final class ServiceCalls {
         : offers.values().stream().filter(offer -> offer.section == section).count();
   }
 
-  private long inFlight() {
-    return count(Section.SENDING) + count(Section.DETACHED_SENDING);
-  }
-
   private long freePlaces() {
-    return limit() - inFlight() - admitted - offers.size() - keptPlaces.size();
+    return limit() - counts.inFlight() - admitted - offers.size() - keptPlaces.size();
   }
 
   private long room() {
@@ -206,7 +207,7 @@ final class ServiceCalls {
 
   /** A pulled call has no sender among the nodes, and so takes no memory there. */
   private void chargeCalls() {
-    memory.setCalls(isPulled() ? 0 : inFlight() + admitted + offers.size());
+    memory.setCalls(isPulled() ? 0 : counts.inFlight() + admitted + offers.size());
   }
 
   void removed(ByteString call) {
@@ -219,15 +220,7 @@ final class ServiceCalls {
   }
 
   boolean hasQueued() {
-    return count(Section.HELD) > 0
-        || count(Section.EARLY_RETRY) > 0
-        || count(Section.RETRY) > 0
-        || count(Section.DETACHED_NEW) > 0
-        || count(Section.DETACHED_RETRY) > 0
-        || count(Section.ENDING_NEW) > 0
-        || count(Section.ENDING_RETRY) > 0
-        || count(Section.ENDING_REFUSED) > 0
-        || count(Section.DETACHED_REFUSED) > 0;
+    return counts.hasQueued();
   }
 
   /** Whether a vote that waits for its turn has reason to wait on. */
@@ -294,7 +287,9 @@ final class ServiceCalls {
   }
 
   private int takenPlaces() {
-    return Math.max(0, (int) inFlight() - releases.size()) + offers.size() + keptPlaces.size();
+    return Math.max(0, (int) counts.inFlight() - releases.size())
+        + offers.size()
+        + keptPlaces.size();
   }
 
   /**
@@ -324,8 +319,7 @@ final class ServiceCalls {
       passedOverAt = 0;
       Arrays.fill(earliestDue, 0); // A rewind may have given one of them a longer timeout.
     }
-    long kept = count(Section.DETACHED_FAILED) + count(Section.VOTED) + count(Section.ACCEPTED);
-    if (hasQueued() || inFlight() + kept > 0) {
+    if (counts.hasAny()) {
       usedAt = loop.millis();
     }
   }
@@ -339,7 +333,7 @@ final class ServiceCalls {
   }
 
   void succeeded(long millis) {
-    usualMillis += ((double) millis - usualMillis) / 8;
+    usualTime.add(loop.millis(), millis);
     noteResponse();
     health.succeeded();
     usedAt = loop.millis();
@@ -362,35 +356,18 @@ final class ServiceCalls {
     }
     failureLog.add(call);
     if (!wasDown && health.isDown()) {
-      LOG.warn(
-          "shard {}: '{}' keeps failing, so its calls wait while a few probe it. Last error: {}",
-          shard,
-          name,
-          call.getLastError());
+      failureLog.wentDown(call.getLastError());
     }
   }
 
   ServiceCensus census() {
-    return ServiceCensus.newBuilder()
-        .setService(name)
-        .setInFlight(inFlight())
-        .setWaiting(count(Section.EARLY_RETRY) + count(Section.RETRY) + count(Section.HELD))
-        .setPending(
-            count(Section.DETACHED_NEW)
-                + count(Section.DETACHED_RETRY)
-                + count(Section.ENDING_NEW)
-                + count(Section.ENDING_RETRY)
-                + count(Section.DETACHED_SENDING))
-        .setFailed(count(Section.DETACHED_FAILED))
-        .setAccepted(count(Section.ACCEPTED))
-        .setBackingOff(health.isDown())
-        .build();
+    return counts.census().setBackingOff(health.isDown()).build();
   }
 
   private void noteResponse() {
     respondedAt = loop.millis();
     if (health.isDown()) {
-      LOG.info("shard {}: '{}' responds again, so its calls are sent", shard, name);
+      failureLog.cameBack();
     }
   }
 
@@ -434,14 +411,7 @@ final class ServiceCalls {
 
   private boolean hasAddress() {
     boolean known = isKnown(router, name);
-    if (!known && !warnedOfAddress) {
-      LOG.warn(
-          "shard {}: calls of '{}' wait, since it has no address. Deploy with --service {}=URL.",
-          shard,
-          name,
-          name);
-    }
-    warnedOfAddress = !known;
+    failureLog.noteAddress(known);
     return known;
   }
 
@@ -531,19 +501,10 @@ final class ServiceCalls {
     return offers.size() - before;
   }
 
-  /**
-   * Whether a call has waited for most of its timeout, and would hardly be answered in the rest. If
-   * it were sent, it would time out and give up its place while its service still works on it. The
-   * calls behind it would follow, far above the limit, and none of them would be answered in time.
-   */
   private boolean isTooLate(String id, QueuedCall queued) {
-    var workflow = usualMillis >= 1 && isScarce() ? workflows.find(id) : null;
-    var call = workflow == null ? null : AwaitedPost.of(workflow.calls(), queued.getCall());
-    if (call == null || call.isPatient()) {
-      return false;
-    }
-    long left = call.madeAt() + call.timeoutMillis() - homeLog.now();
-    return left < Math.min(2 * usualMillis, call.timeoutMillis() / 2.0);
+    var workflow = usualTime.millis() >= 1 && isScarce() ? workflows.find(id) : null;
+    var call = workflow == null ? null : AwaitedCall.of(workflow.calls(), queued.getCall());
+    return call != null && usualTime.isTooLateFor(call, homeLog.now());
   }
 
   /** Offers the calls that have failed most, in this section's turn, and returns how many. */

@@ -4,7 +4,7 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.home.machine.Home;
 import dev.fermata.core.home.scheduling.StartGates;
 import dev.fermata.core.home.scheduling.WorkflowScheduler;
-import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.AwaitedCall;
 import dev.fermata.core.home.state.Leases;
 import dev.fermata.core.home.state.WorkflowState;
 import dev.fermata.core.home.state.WorkflowTable;
@@ -107,12 +107,14 @@ final class AnswerIntake {
    */
   private void recordIfReadable(Input input, Consumer<HomeResponse> reply) {
     var workflow = Objects.requireNonNull(workflows.find(input.getWorkflow()));
+    for (var answer : input.getAnswersList()) {
+      if (answer.getKind() == Answer.Kind.VALUE) {
+        startGates.answered(workflow, answer.getCall(), input.getPosted(), homeLog.now());
+      }
+    }
     if (!input.getPosted() || input.getAnswers(0).getKind() != Answer.Kind.VALUE) {
       record(input, reply);
       return;
-    }
-    for (var answer : input.getAnswersList()) {
-      startGates.posted(workflow, answer.getCall(), homeLog.now());
     }
     var post = input.toBuilder().setProgram(workflow.start().getProgram()).build();
     checkFrom(0, workflow, post, reply);
@@ -234,7 +236,7 @@ final class AnswerIntake {
         };
     // A post holds one of its sender's connections until it has its receipt. Only the last is
     // likely to cause an append.
-    if (command.getInput().getPosted() && AwaitedPost.countIn(workflow.calls()) > likely.size()) {
+    if (command.getInput().getPosted() && AwaitedCall.countIn(workflow.calls()) > likely.size()) {
       homeLog.proposeStamped(command, then);
     } else {
       // Batch the answers, so that they can share a log entry with the append that they cause.

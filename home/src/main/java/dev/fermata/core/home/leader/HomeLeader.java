@@ -542,7 +542,7 @@ public final class HomeLeader implements Home.Listener {
       }
     }
     var append = dispatcher.admit(asked.getPartsCount() > 0 ? coordinator.begin(asked) : asked);
-    startGates.appended(append);
+    startGates.appended(append, homeLog.now());
     var applied = answerIntake.noteAppend(append);
     Consumer<HomeResponse> then =
         response -> {

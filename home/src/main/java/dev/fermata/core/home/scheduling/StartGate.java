@@ -4,95 +4,112 @@ import dev.fermata.core.admission.Gate;
 import dev.fermata.core.admission.Pacer;
 import dev.fermata.core.admission.RecentCount;
 import dev.fermata.core.home.calls.HeldCalls;
-import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.AwaitedCall;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.BusyShards;
+import dev.fermata.core.schema.Intent;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back one type's starts at one home, while the calls of more workflows would use up their
- * timeouts in a queue: here, behind their service's rate or limit or a standby, or at a sender of
- * posts. Timeouts thus keep their meaning, and the wait falls on work that is not yet accepted. For
- * the same reason it paces the starts that {@link Feed feed} a busy shard.
+ * Paces one type's starts at one home, at the lowest rate that any {@link Signal} gives. So the
+ * wait falls on work that is not yet accepted, and the timeouts of accepted work keep their
+ * meaning.
  */
 final class StartGate implements Gate {
-  private static final double SHUT = Double.POSITIVE_INFINITY;
-  private static final String NO_CUT =
-      "The standby's archive is not advancing, and 'fermata archive' says why. Send the same request again later.";
-
-  /** So many calls of one step to one service, and the shortest of their timeouts. */
-  record Held(int calls, long timeoutMillis) {
-    Held and(Held more) {
-      return new Held(calls + more.calls, Math.min(timeoutMillis, more.timeoutMillis));
-    }
-  }
-
   private record Operation(String service, String name) {}
 
   private final Loop loop;
-  private final LongSupplier cutDelayMillis;
+  private final LateCut standby;
   private final Function<String, HeldCalls> heldCalls;
-  private final RecentCount history;
-  private final Map<Operation, SenderQueue> senders = new HashMap<>();
+  private final BusyShards busyShards;
+  private final RecentCount starts;
+  private final Pacer pacer;
 
-  /** By service, the calls of this type that were held last. */
-  private final Map<String, Held> heldFor = new LinkedHashMap<>();
+  /** Those that may be limiting the rate. The other delays are only watched. */
+  private final Set<Signal> signals = new LinkedHashSet<>();
+
+  private final Map<String, HomeQueue> queues = new LinkedHashMap<>();
+  private final Map<Operation, AnswerDelay> delays = new HashMap<>();
 
   /** By shard. */
   private final Map<Integer, Feed> feeds = new TreeMap<>();
 
-  private final BusyShards busyShards;
-  private final Pacer pacer;
-
   private long usedAt;
+
+  /** A start that waits is asked about in each step of the lane's limit. */
   private long heldAt;
+
+  private long heldSince;
   private boolean closed;
 
   StartGate(
-      Loop loop,
-      LongSupplier cutDelayMillis,
-      Function<String, HeldCalls> heldCalls,
-      BusyShards busyShards) {
-    this.busyShards = busyShards;
-    this.pacer = new Pacer(loop, 1);
+      Loop loop, LateCut standby, Function<String, HeldCalls> heldCalls, BusyShards busyShards) {
     this.loop = loop;
-    this.cutDelayMillis = cutDelayMillis;
+    this.standby = standby;
     this.heldCalls = heldCalls;
-    this.history = new RecentCount(loop.millis());
+    this.busyShards = busyShards;
+    this.starts = new RecentCount(loop.millis());
+    this.pacer = new Pacer(loop, 1);
     this.usedAt = loop.millis();
+    signals.add(standby);
   }
 
   @Override
   public boolean isOpen() {
-    long now = loop.millis();
-    usedAt = now;
-    return closed || isHopeless() || pacer.isDue(gapMillis(now));
+    usedAt = loop.millis();
+    if (closed || standby.isHopeless() || pacer.isDue(gapMillis())) {
+      return true;
+    }
+    var timings = loop.timings().admission();
+    heldSince = usedAt - heldAt > 2 * timings.limitStepMillis ? usedAt : heldSince;
+    heldAt = usedAt;
+    if (heldAt - heldSince > timings.floodedWaitMillis) {
+      signals.forEach(signal -> signal.startsStandInLine(heldAt));
+    }
+    return false;
   }
 
   @Override
   public void passed() {
-    history.add(loop.millis());
-    pacer.passed(gapMillis(loop.millis()));
+    pacer.passed(gapMillis());
+    starts.add(loop.millis());
   }
 
   @Override
   public Optional<String> reason() {
-    return whyShut().or(() -> explainHeldCalls(0)).or(this::explainSenders);
+    return Optional.ofNullable(slowest()).map(Signal::reason);
   }
 
-  private Optional<String> explainSenders() {
-    return senders.entrySet().stream()
-        .filter(it -> it.getValue().gapMillis(loop.millis()) > 0)
-        .map(it -> it.getKey().service)
-        .sorted()
-        .findFirst()
-        .map(it -> explain("the answers that '%s' posts are falling behind", it));
+  /** Empty unless no start at all may pass. */
+  Optional<String> whyShut() {
+    return Double.isInfinite(gapMillis()) ? reason() : Optional.empty();
+  }
+
+  private double gapMillis() {
+    var slowest = slowest();
+    return slowest == null ? 0 : 1 / slowest.rate(loop.millis());
+  }
+
+  private @Nullable Signal slowest() {
+    Signal slowest = null;
+    double lowest = Signal.UNLIMITED;
+    for (var signal : signals) {
+      double rate = signal.rate(loop.millis());
+      if (rate < lowest) {
+        slowest = signal;
+        lowest = rate;
+      }
+    }
+    return slowest;
   }
 
   /**
@@ -100,99 +117,62 @@ final class StartGate implements Gate {
    */
   Feed feedOf(int shard, RecentCount commitsThere) {
     return feeds.computeIfAbsent(
-        shard, _ -> new Feed(shard, loop, busyShards, this, history, commitsThere));
+        shard, _ -> new Feed(shard, loop, busyShards, this, starts, commitsThere));
   }
 
-  /** Empty unless no start at all may pass. */
-  Optional<String> whyShut() {
-    return awaitsACut() ? Optional.of(NO_CUT) : explainHeldCalls(Double.MAX_VALUE);
+  /** See {@link HomeQueue#called}. */
+  void called(String service, int count, long timeoutMillis, long leadMillis) {
+    long now = loop.millis();
+    long memory = loop.timings().admission().paceMemoryMillis;
+    var queue =
+        queues.computeIfAbsent(
+            service,
+            _ -> new HomeQueue(service, () -> heldCalls.apply(service), starts, memory, now));
+    queue.called(now, count, timeoutMillis, leadMillis);
+    signals.add(queue);
   }
 
-  /**
-   * While a standby makes no cut, starts could not be acknowledged either, and their clients'
-   * repeats would fill the log that the next cut must get through.
-   */
-  private boolean awaitsACut() {
-    return cutDelayMillis.getAsLong() > loop.timings().admission().lateCutMillis;
+  void committing(List<Intent> callsAfterwards) {
+    queues.forEach(
+        (service, queue) ->
+            queue.committing(
+                callsAfterwards.stream().filter(it -> it.getService().equals(service)).count()));
   }
 
-  /** Whether a cut is so late that starts pass only to be refused, since waiting has not helped. */
-  boolean isHopeless() {
-    long shutMillis = cutDelayMillis.getAsLong() - loop.timings().admission().lateCutMillis;
-    return shutMillis > loop.timings().request().timeoutMillis;
-  }
-
-  void posted(AwaitedPost post, long ageMillis) {
+  void answered(AwaitedCall call, long ageMillis, long leadMillis, boolean posted) {
     long now = loop.millis();
     usedAt = now;
-    if (heldFor.containsKey(post.service()) && !heldCalls.apply(post.service()).isEmpty()) {
+    if (queues.containsKey(call.service()) && !heldCalls.apply(call.service()).isEmpty()) {
       return; // Its age includes its wait here.
     }
-    senders
-        .computeIfAbsent(
-            new Operation(post.service(), post.operation()),
-            _ -> new SenderQueue(loop.timings().admission(), history, now))
-        .posted(now, ageMillis, post.timeoutMillis());
-  }
-
-  void held(String service, Held calls) {
-    heldFor.put(service, calls);
-    heldAt = loop.millis();
+    var delay =
+        delays.computeIfAbsent(
+            new Operation(call.service(), call.operation()),
+            it -> new AnswerDelay(it.service, loop.timings().admission(), starts, now));
+    delay.answered(now, ageMillis, leadMillis, call.timeoutMillis(), posted);
+    if (delay.mayLimit(now)) {
+      signals.add(delay);
+    }
   }
 
   /** The term is over, so the starts that wait here only have to be dropped. */
   void close() {
     closed = true;
-    heldFor.clear();
+    signals.clear();
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  /** Forgets what it has not heard of since then, and returns whether that is everything. */
-  boolean forgetBefore(long millis) {
-    senders.values().removeIf(sender -> sender.isUnusedSince(millis));
+  /** Forgets what is over, and returns whether that is everything. */
+  boolean tick() {
+    long now = loop.millis();
+    long longAgo = now - RecentCount.MILLIS;
+    queues.values().removeIf(queue -> queue.tick(now) && signals.remove(queue));
+    signals.removeIf(signal -> signal instanceof AnswerDelay delay && !delay.mayLimit(now));
+    delays.values().removeIf(delay -> delay.isUnusedSince(longAgo));
     feeds.keySet().retainAll(busyShards.shards());
-    // A call is counted as held only once the log has applied it.
-    if (loop.millis() - heldAt > loop.timings().admission().doorWaitMillis) {
-      heldFor.keySet().removeIf(service -> heldCalls.apply(service).isEmpty());
-    }
-    return usedAt < millis && heldFor.isEmpty();
-  }
-
-  private double gapMillis(long now) {
-    double gap = awaitsACut() ? SHUT : 0;
-    for (var sender : senders.values()) {
-      gap = Math.max(gap, sender.gapMillis(now));
-    }
-    for (var service : heldFor.entrySet()) {
-      gap = Math.max(gap, gapMillis(service));
-    }
-    return gap;
-  }
-
-  /**
-   * A new call may wait for half of its timeout. The nearer the wait is to that, the closer the
-   * starts keep to the rate at which their calls leave. Otherwise all that wait would rush in
-   * before the first had made its calls.
-   */
-  private double gapMillis(Map.Entry<String, Held> service) {
-    var queue = heldCalls.apply(service.getKey());
-    var held = service.getValue();
-    double part = queue.waitMillis() / held.timeoutMillis;
-    return part > 0.5 ? SHUT : 2 * part * held.calls * queue.millisPerCall();
-  }
-
-  private Optional<String> explainHeldCalls(double gapAbove) {
-    return heldFor.entrySet().stream()
-        .filter(it -> gapMillis(it) > gapAbove)
-        .findFirst()
-        .map(it -> explain("calls wait for the rate or the limit of '%s'", it.getKey()));
-  }
-
-  private static String explain(String why, String service) {
-    return "More workflows of this type would time out, since %s. Send the same request again later."
-        .formatted(why.replace("%s", service));
+    return usedAt < longAgo && queues.isEmpty();
   }
 }

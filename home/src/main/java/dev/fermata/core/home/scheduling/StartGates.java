@@ -5,8 +5,9 @@ import dev.fermata.core.admission.Flows;
 import dev.fermata.core.admission.Gate;
 import dev.fermata.core.admission.RecentCount;
 import dev.fermata.core.home.calls.HeldCalls;
-import dev.fermata.core.home.state.AwaitedPost;
+import dev.fermata.core.home.state.AwaitedCall;
 import dev.fermata.core.home.state.WorkflowState;
+import dev.fermata.core.home.tables.Revisions;
 import dev.fermata.core.home.task.LeaderTask;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.rpc.Groups;
@@ -40,10 +41,17 @@ import java.util.stream.Stream;
 public final class StartGates implements LeaderTask {
   private static final int MAX_BACKLOG_FILL = 2;
 
+  /** So many calls of one step to one service, and the shortest of their timeouts. */
+  private record Calls(int count, long timeoutMillis) {
+    Calls and(Calls more) {
+      return new Calls(count + more.count, Math.min(timeoutMillis, more.timeoutMillis));
+    }
+  }
+
   private final WorkflowScheduler scheduler;
   private final Router router;
   private final Loop loop;
-  private final LongSupplier cutDelayMillis;
+  private final LateCut standby;
   private final Function<String, HeldCalls> heldCalls;
   private final Map<String, StartGate> gates = new HashMap<>();
   private final Map<Integer, RecentCount> commitsAtBusyShards = new HashMap<>();
@@ -57,7 +65,7 @@ public final class StartGates implements LeaderTask {
     this.scheduler = scheduler;
     this.router = router;
     this.loop = loop;
-    this.cutDelayMillis = cutDelayMillis;
+    this.standby = new LateCut(loop, cutDelayMillis);
     this.heldCalls = heldCalls;
   }
 
@@ -79,7 +87,7 @@ public final class StartGates implements LeaderTask {
   private StartGate of(String type) {
     var gate = gates.get(type);
     if (gate == null) {
-      gate = new StartGate(loop, cutDelayMillis, heldCalls, router.busyShards());
+      gate = new StartGate(loop, standby, heldCalls, router.busyShards());
       gates.put(type, gate);
     }
     return gate;
@@ -102,32 +110,41 @@ public final class StartGates implements LeaderTask {
     }
   }
 
-  /** Notes that a service has posted an answer, at this shard time. */
-  public void posted(WorkflowState workflow, ByteString call, long now) {
-    var post = AwaitedPost.of(workflow.calls(), call);
-    if (post != null) {
-      of(workflow.start()).posted(post, now - post.madeAt());
+  /** Notes that a service has answered, at this shard time. */
+  public void answered(WorkflowState workflow, ByteString id, boolean posted, long now) {
+    var call = AwaitedCall.of(workflow.calls(), id);
+    if (call != null) {
+      long lead = Math.max(0, call.madeAt() - Revisions.startedAt(workflow.revision()));
+      of(workflow.start()).answered(call, now - call.madeAt(), lead, posted);
     }
   }
 
-  /** Notes the calls of an append that must wait for their services. */
-  public void appended(Append append) {
-    var type = append.getHeldCallsCount() == 0 ? null : scheduler.typeOf(append.getWorkflow());
+  /** Notes the calls of an append that may have to wait for their turn, at this shard time. */
+  public void appended(Append append, long now) {
+    var view = router.view();
+    boolean mayWait =
+        append.getHeldCallsCount() > 0
+            || view.getServiceLimitsCount() + view.getServiceRatesCount() > 0;
+    var type = mayWait ? scheduler.typeOf(append.getWorkflow()) : null;
     if (type == null) {
       return;
     }
     var held = Set.copyOf(append.getHeldCallsList());
-    var byService = new LinkedHashMap<String, StartGate.Held>();
+    var byService = new LinkedHashMap<String, Calls>();
     for (var call : append.getProgress().getIntentsList()) {
+      var service = call.getService();
       // The timeout of a patient vote begins anew for as long as it only waits for its turn.
       if (call.getTimeoutMillis() > 0
           && !call.getPrepares().getPatient()
-          && held.contains(call.getCall())) {
-        var one = new StartGate.Held(1, call.getTimeoutMillis());
-        byService.merge(call.getService(), one, StartGate.Held::and);
+          && (held.contains(call.getCall()) || view.getServiceLimitsOrDefault(service, 0) > 0)) {
+        byService.merge(service, new Calls(1, call.getTimeoutMillis()), Calls::and);
       }
     }
-    byService.forEach((service, calls) -> of(type).held(service, calls));
+    long lead = Math.max(0, now - Revisions.startedAt(append.getRevision()));
+    byService.forEach((service, it) -> of(type).called(service, it.count, it.timeoutMillis, lead));
+    if (append.getEnding().getCommitted()) {
+      of(type).committing(append.getEnding().getCommitActions().getCallsList());
+    }
   }
 
   @Override
@@ -135,8 +152,7 @@ public final class StartGates implements LeaderTask {
 
   @Override
   public void tick() {
-    long longAgo = loop.millis() - loop.timings().admission().forgetPostsMillis;
-    gates.values().removeIf(gate -> gate.forgetBefore(longAgo));
+    gates.values().removeIf(StartGate::tick);
     commitsAtBusyShards.keySet().retainAll(router.busyShards().shards());
   }
 
@@ -162,7 +178,7 @@ public final class StartGates implements LeaderTask {
     var type = start.getType();
     if (!scheduler.isFullOf(start)) {
       var gate = of(start);
-      boolean mustAsk = Flows.isLarge(start.getInput().size()) || gate.isHopeless();
+      boolean mustAsk = Flows.isLarge(start.getInput().size()) || standby.isHopeless();
       return mustAsk ? gate.whyShut() : Optional.empty();
     }
     if (Outages.shardGroups(router).findAny().isEmpty()) {

@@ -104,6 +104,9 @@ public final class CallQueue {
     /** An attempt has ended this long after it got its sender: by an answer, error or timeout. */
     default void timed(String service, long millis, boolean failed) {}
 
+    /** A call that was waiting to be sent is no longer wanted. */
+    default void cancelled(String service) {}
+
     /** An attempt has got a 2xx, so long after it got its sender. That is 0 for a 202. */
     default void succeeded(String service, long millis) {}
 

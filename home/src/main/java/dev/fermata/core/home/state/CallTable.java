@@ -129,7 +129,7 @@ public final class CallTable {
    */
   public boolean isGathering(int arriving) {
     return !isSending()
-        && AwaitedPost.countIn(this) > arriving
+        && AwaitedCall.countIn(this) > arriving
         && answers.unseen().stream().allMatch(CallEntry::hasServicesValue);
   }
 
@@ -374,7 +374,7 @@ public final class CallTable {
     answers.put(entry, answer);
     if (entry.delivery != null) {
       if (deeds != null && entry.isDeed()) {
-        entry.delivery.noteIn(deeds, answer);
+        deeds.note(entry.delivery, answer);
       }
       var delivery = entry.delivery;
       var sender = delivery.owner();

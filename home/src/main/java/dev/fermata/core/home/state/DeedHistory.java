@@ -3,8 +3,11 @@ package dev.fermata.core.home.state;
 import static dev.fermata.core.port.Invariants.invariant;
 
 import com.google.protobuf.ByteString;
+import dev.fermata.core.schema.Answer;
+import dev.fermata.core.schema.DeliveryState.Stage;
 import dev.fermata.core.schema.Intent;
 import dev.fermata.core.schema.SentKeys;
+import dev.fermata.core.service.Retries;
 import dev.fermata.core.tuple.Digests;
 import dev.fermata.core.tuple.Namespace;
 import java.util.List;
@@ -212,5 +215,27 @@ public final class DeedHistory {
 
   private static long digest(String key) {
     return Digests.sha256(ByteString.copyFromUtf8(key)).asReadOnlyByteBuffer().getLong() | 1;
+  }
+
+  /** Notes what has become of a deed, just before it is closed. */
+  void note(Delivery deed, Answer answer) {
+    var stage = deed.stage();
+    var past = deed.past();
+    var intent = deed.intent;
+    boolean isOut = stage == Stage.SENDING || stage == Stage.ACCEPTED;
+    boolean givenUp =
+        answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
+    boolean refused =
+        answer.getKind() == Answer.Kind.FAILED
+            && !answer.getAfterUnknownOutcome()
+            && !Retries.mayFollowAction(answer.getStatus());
+    if (past.isInDoubt() || (givenUp ? isOut : !refused)) {
+      // A service that has said 202 is told by the 410 to its post, whenever that comes.
+      boolean isTold = stage == Stage.ACCEPTED || (isOut && !intent.getOnCancel().isEmpty());
+      boolean withdrawn = past.state().getWithdrawnBefore() || (givenUp && isTold);
+      mayHaveActed(intent, deed.idempotencyKey(), past.firstWallMillis(), withdrawn);
+    } else {
+      didNothing(deed.idempotencyKey());
+    }
   }
 }

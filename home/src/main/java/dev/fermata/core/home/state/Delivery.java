@@ -348,25 +348,6 @@ final class Delivery extends KeptIntent {
     waitUntil(time);
   }
 
-  /** Tells a consumer's next attempt what has become of this deed, just before it is closed. */
-  void noteIn(DeedHistory deeds, Answer answer) {
-    boolean isOut = stage == Stage.SENDING || stage == Stage.ACCEPTED;
-    boolean givenUp =
-        answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
-    boolean refused =
-        answer.getKind() == Answer.Kind.FAILED
-            && !answer.getAfterUnknownOutcome()
-            && !Retries.mayFollowAction(answer.getStatus());
-    if (past.isInDoubt() || (givenUp ? isOut : !refused)) {
-      // A service that has said 202 is told by the 410 to its post, whenever that comes.
-      boolean isTold = stage == Stage.ACCEPTED || (isOut && !intent.getOnCancel().isEmpty());
-      boolean withdrawn = past.state().getWithdrawnBefore() || (givenUp && isTold);
-      deeds.mayHaveActed(intent, idempotencyKey(), past.firstWallMillis(), withdrawn);
-    } else {
-      deeds.didNothing(idempotencyKey());
-    }
-  }
-
   /**
    * Goes on from a delivery of the same call that was given up, and so may have arrived.
    *
@@ -515,20 +496,7 @@ final class Delivery extends KeptIntent {
     } else {
       enter(Stage.CLOSED, 0);
     }
-    if (before == Stage.SENDING && answer.getKind() == Answer.Kind.VALUE) {
-      outbox.listener().succeeded(intent.getService(), tookMillis);
-      if (isVote()) {
-        outbox.listener().votedYes(intent.getService(), call);
-      }
-    } else if ((refused || lost) && before != Stage.FAILED) {
-      boolean unavailable = lost || Retries.isTransient(answer.getStatus());
-      outbox.listener().failed(report(), before == Stage.SENDING && unavailable);
-    } else if (before == Stage.SENDING && answer.getKind() == Answer.Kind.TIMED_OUT) {
-      var unanswered = report().toBuilder().setFailedAttempts(past.failures() + 1);
-      outbox
-          .listener()
-          .failed(unanswered.setLastError("no response within its timeout").build(), true);
-    }
+    outbox.closed(this, before, answer, tookMillis);
     boolean abandoned =
         answer.getKind() == Answer.Kind.CANCELLED || answer.getKind() == Answer.Kind.TIMED_OUT;
     var notice = abandoned && before == Stage.ACCEPTED ? takeNotice() : null;

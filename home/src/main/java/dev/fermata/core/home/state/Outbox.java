@@ -1,7 +1,9 @@
 package dev.fermata.core.home.state;
 
 import dev.fermata.core.home.state.CallQueue.Section;
+import dev.fermata.core.schema.Answer;
 import dev.fermata.core.schema.DeliveryState.Stage;
+import dev.fermata.core.service.Retries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,28 @@ final class Outbox {
     if (call.isRefusedForNow()) {
       queue.remove(
           refusedSectionOf(call), call.intent.getService(), call.due(), workflow, call.call);
+    }
+  }
+
+  /**
+   * Tells the leader what the end of a call, which was at that stage before, says of its service.
+   */
+  void closed(Delivery call, Stage before, Answer answer, long tookMillis) {
+    var service = call.intent.getService();
+    var kind = answer.getKind();
+    if (before == Stage.SENDING && kind == Answer.Kind.VALUE) {
+      listener().succeeded(service, tookMillis);
+      if (call.isVote()) {
+        listener().votedYes(service, call.call);
+      }
+    } else if ((kind == Answer.Kind.FAILED || kind == Answer.Kind.LOST) && before != Stage.FAILED) {
+      boolean unavailable = kind == Answer.Kind.LOST || Retries.isTransient(answer.getStatus());
+      listener().failed(call.report(), before == Stage.SENDING && unavailable);
+    } else if (before == Stage.SENDING && kind == Answer.Kind.TIMED_OUT) {
+      var unanswered = call.report().toBuilder().setFailedAttempts(call.past().failures() + 1);
+      listener().failed(unanswered.setLastError("no response within its timeout").build(), true);
+    } else if (before == Stage.WAITING && kind == Answer.Kind.CANCELLED) {
+      listener().cancelled(service);
     }
   }
 

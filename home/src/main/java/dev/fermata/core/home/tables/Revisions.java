@@ -18,6 +18,11 @@ public final class Revisions {
     return (time << REVISION_COUNT_BITS) + 1;
   }
 
+  /** The shard time at which the workflow started. It is 1 ms late for each 65,536 revisions. */
+  public static long startedAt(long revision) {
+    return revision >> REVISION_COUNT_BITS;
+  }
+
   /** How many revisions a workflow has had up to this one. The count wraps at 65,536. */
   public static long count(long revision) {
     return revision & ((1 << REVISION_COUNT_BITS) - 1);
