@@ -44,7 +44,6 @@ final class ControlLeader implements Server {
   private View view;
   private Map<Integer, String> actingLeaders = Map.of();
   private List<OpenRequest> edits = new ArrayList<>();
-  private Strain strain = Strain.NONE;
   private long tickedAtMillis;
   private long judgedAtMillis;
   private boolean revising;
@@ -187,7 +186,7 @@ final class ControlLeader implements Server {
     if (now - judgedAtMillis >= loop.timings().control().heartbeatMillis) {
       judgedAtMillis = now;
       heartbeats.starts().forEach(outliers::onProcess);
-      strain = heartbeats.strain();
+      var strain = heartbeats.strain();
       planIsDue |= outliers.judge(heartbeats.measurements(), view, strain);
       // What is measured under strain is forgotten, so that nothing moves for it later either.
       speeds.observe(strain == Strain.NONE ? heartbeats.stealPermille() : Map.of());

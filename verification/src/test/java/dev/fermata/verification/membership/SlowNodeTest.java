@@ -89,6 +89,41 @@ class SlowNodeTest {
   }
 
   @Test
+  void amongMoreMachinesThanShardsItsLeadGoesToAnIdleOneAndStaysThere() {
+    start(1, 10);
+    var victim = leaders().get(1);
+    var replicas = replicas();
+
+    setSlow(victim, Degradation.THROTTLED, true);
+    fleet.scheduler.runFor(4_000);
+    assertThat(leaders()).doesNotContain(victim);
+    fleet.scheduler.runFor(10_000);
+    assertThat(leaders()).doesNotHaveDuplicates();
+
+    setSlow(victim, Degradation.THROTTLED, false);
+    assertThat(changesOfLeaderIn(40_000)).isZero();
+    assertThat(unready()).isEmpty();
+    assertThat(replicas()).isEqualTo(replicas);
+    load.verify();
+  }
+
+  @Test
+  void thereAMachineThatLosesTimeToItsHostGivesUpItsLeadAndStaysReady() {
+    start(1, 10);
+    var victim = leaders().get(1);
+    for (var node : fleet.view().getNodesList()) {
+      var measurements = fleet.node(node.getId()).state().routing().measurements();
+      measurements.onSteal(node.getId().equals(victim) ? 550 : 50, true);
+    }
+
+    fleet.scheduler.runFor(30_000);
+    assertThat(leaders()).doesNotContain(victim).doesNotHaveDuplicates();
+    assertThat(unready()).isEmpty();
+    assertThat(changesOfLeaderIn(30_000)).isZero();
+    load.verify();
+  }
+
+  @Test
   void aLastingDelayIsNotMistakenForTheDistanceBetweenZonesEvenAfterARestart() {
     startInZones(3);
     setSlow("n2", Degradation.DELAY, true);
@@ -282,6 +317,10 @@ class SlowNodeTest {
     return Stream.concat(Stream.of(overview.sequencer()), overview.shards().stream())
         .map(group -> Objects.requireNonNullElse(group.leader(), ""))
         .toList();
+  }
+
+  private List<List<String>> replicas() {
+    return fleet.view().getGroupsList().stream().map(it -> List.copyOf(it.getReplicasList())).toList();
   }
 
   private long changesOfLeaderIn(long millis) {
