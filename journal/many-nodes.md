@@ -100,3 +100,7 @@ One run of the peak on 12 nodes was stopped during its ramp, unchecked, to take 
 
 **The schedule takes the majority away**, whenever a start takes over 3 s. In the part of the second run's logs that we read, all but two elections came within about a second of a second node's return. Each leader was then a JVM a few seconds old, on less than a core, and was
 killed before it had worked off the backlog. Both runs kept every promise, and the resharding ended once the deaths did. We found no fault in the system, and changed nothing. The first run's logs are gone, but its machine was overloaded, so its starts were slow too.
+
+## Later
+
+Filling nodes, and setting a machine of a large cluster aside for steal, were replaced: see [idle machines](idle-machines.md).

@@ -320,7 +320,9 @@ class SlowNodeTest {
   }
 
   private List<List<String>> replicas() {
-    return fleet.view().getGroupsList().stream().map(it -> List.copyOf(it.getReplicasList())).toList();
+    return fleet.view().getGroupsList().stream()
+        .map(it -> List.copyOf(it.getReplicasList()))
+        .toList();
   }
 
   private long changesOfLeaderIn(long millis) {
