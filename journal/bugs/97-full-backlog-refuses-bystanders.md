@@ -1,6 +1,6 @@
 # 97. A backlog for a dead shard makes its home refuse bystanders
 
-Fixed, but for the last row of the verdict.
+Fixed. The sixth step says at what price.
 
 ## How it showed
 
@@ -67,6 +67,14 @@ The doors then try each start's first step, and a full backlog refuses only thos
 
 We also weighed dropping the bound, since parked workflows have none but the disk. But stuck ones are run again by each pass, so they are not as cheap as those.
 
+## The sixth step
+
+The bound at twice the room is gone. It refused healthy workflows to save a disk that parked workflows may fill anyway, and the promise is that those who need no missing shard carry on.
+So the argument above stands: the end has only moved, to where it is for every other workflow.
+
+The price is that a pass over the stuck ones has no bound but the disk either. A healthy workflow that is woken during the outage may wait for one, at 1,280 workflows a second. Letting it displace the oldest stuck one, as a new workflow does, was not tried.
+The second case of `FullBacklogTest` now passes, and also demands that its workflow commits while the shard is still down. It ran only in virtual time.
+
 ## Verdict
 
 | | | Test |
@@ -74,7 +82,7 @@ We also weighed dropping the bound, since parked workflows have none but the dis
 | Transactions that need no dead shard | **Fixed** | `MemoryBudgetTest.aTransactionIsThenRefusedOnlyIfItNeedsThatShard`, `StuckCommitsTest.theBodiesOfStuckTransactionsKeepNoOtherAtTheDoor` |
 | Workflows of other types, and of the stuck type below the bound | **Fixed**: the stuck ones cost disk, and no place | `StuckCommitsTest.aBacklogOfStuckCommitsRefusesNoHealthyWorkflowOfTheirType` |
 | The stuck type beyond the bound, if a first step shows the shard | **Fixed** | The first case of `FullBacklogTest` |
-| The same, if only a later step shows it | **Open** at twice the bound, and no design removes it. The 429 says "Too many of the type 'purchase' wait while shard 1 has no majority" | Its second case, which is expected to fail, and `MemoryBudgetTest.butItsOwnTypeIsRefusedOnceItHasUsedItsRoomOnDisk` |
+| The same, if only a later step shows it | **Fixed**: only the disk bounds them | Its second case |
 
 One more rule was weighed for that last row: let one start in for each of its type that ends. If one in 64 sticks, each such credit lasts for 64 starts on average, so it too only moves the end.
 

@@ -27,9 +27,13 @@ class FullBacklogTest {
   }
 
   @Test
-  @KnownBug(number = 97, failsWith = "Too many of the type 'putsLaterAt' wait while shard 1")
   void alsoIfOnlyALaterStepShowsWhichShardTheyNeed() {
-    assertThat(startBesideStuckOnes("putsLaterAt", 6_000)).isInstanceOf(Outcome.Done.class);
+    var started = startBesideStuckOnes("putsLaterAt", 6_000);
+    assertThat(started).isInstanceOf(Outcome.Done.class);
+
+    var id = ((Outcome.Done<Status>) started).value().getWorkflow();
+    Status ended = cluster.done(then -> cluster.lane().clientService().status(id, 30_000, then));
+    assertThat(ended.getEnding().getCommitted()).isTrue();
   }
 
   private Outcome<Status> startBesideStuckOnes(String type, int stuck) {

@@ -36,10 +36,9 @@ import java.util.stream.Stream;
  *
  * <p>During an outage, a start is refused only if it would join the backlog. A transaction names
  * its keys, and a workflow's node tries its first step. Which shards a later step needs cannot be
- * known, so if such workflows fill the backlog twice over, their whole type is refused.
+ * known, so only the disk bounds such workflows, as it does parked ones.
  */
 public final class StartGates implements LeaderTask {
-  private static final int MAX_BACKLOG_FILL = 2;
 
   /** So many calls of one step to one service, and the shortest of their timeouts. */
   private record Calls(int count, long timeoutMillis) {
@@ -214,7 +213,7 @@ public final class StartGates implements LeaderTask {
     IntStream shards;
     if (start.getType().equals(Program.TRANSACTION)) {
       shards = Program.keysOfTransaction(start).mapToInt(router::shardOf).distinct();
-    } else if (request.hasNeeds() && scheduler.backlogFillOf(start) < MAX_BACKLOG_FILL) {
+    } else if (request.hasNeeds()) {
       int count = Groups.shardCount(router.view());
       shards =
           request.getNeeds().getShardsList().stream()
