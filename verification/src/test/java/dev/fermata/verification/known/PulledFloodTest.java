@@ -37,6 +37,13 @@ class PulledFloodTest {
     assertThat(surge.offersSince(0)).allMatch(it -> it.isAccepted() && it.waitMillis() < 100);
   }
 
+  @Test
+  void norWhileThereIsNoWorkerYet() {
+    surge.offer(500, 5_000, "check", Surge.order(60));
+
+    assertThat(surge.offersSince(0)).allMatch(it -> it.isAccepted() && it.waitMillis() < 100);
+  }
+
   private void work() {
     var claim = new Claim("bank", "c" + claims++, 1, 5_000, 20_000);
     surge.clients().claims().send(claim, () -> false, this::answerLater);

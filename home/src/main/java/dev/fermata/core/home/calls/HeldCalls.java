@@ -20,6 +20,7 @@ public final class HeldCalls {
   private double left;
   private double cancelled;
   private long tickedAt;
+  long sentAt = Long.MIN_VALUE;
 
   HeldCalls(LongSupplier count, DoubleSupplier leastMillisPerCall, long now) {
     this.leastMillisPerCall = leastMillisPerCall;
@@ -54,6 +55,7 @@ public final class HeldCalls {
 
   void sent(int calls) {
     left += calls;
+    sentAt = calls > 0 ? tickedAt : sentAt;
   }
 
   void cancelled() {

@@ -162,9 +162,10 @@ final class ServiceCalls {
     return counts.in(section);
   }
 
-  /** The calls to a service that is down wait for that service, and hold no start back. */
+  /** The calls to a service that is down, or has no worker, hold no start back. */
   private long waitingForATurn() {
-    if (health.isDown()) {
+    long longAgo = loop.millis() - loop.timings().workflow().serviceDownMillis;
+    if (health.isDown() || (isPulled() && counts.inFlight() == 0 && held.sentAt < longAgo)) {
       return 0;
     }
     long owed = count(Section.DETACHED_NEW) + count(Section.ENDING_NEW);
