@@ -3,6 +3,7 @@ package dev.fermata.core.control;
 import dev.fermata.core.port.Log;
 import dev.fermata.core.port.Loop;
 import dev.fermata.core.port.timing.ControlTimings;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Server;
 import dev.fermata.core.schema.ControlCommand;
 import dev.fermata.core.schema.ControlRequest;
@@ -44,6 +45,7 @@ final class ControlLeader implements Server {
   private View view;
   private Map<Integer, String> actingLeaders = Map.of();
   private List<OpenRequest> edits = new ArrayList<>();
+  private Strain strain = Strain.NONE;
   private long tickedAtMillis;
   private long judgedAtMillis;
   private boolean revising;
@@ -186,8 +188,13 @@ final class ControlLeader implements Server {
     if (now - judgedAtMillis >= loop.timings().control().heartbeatMillis) {
       judgedAtMillis = now;
       heartbeats.starts().forEach(outliers::onProcess);
-      var strain = heartbeats.strain();
-      planIsDue |= outliers.judge(heartbeats.measurements(), view, strain);
+      strain = heartbeats.strain();
+      var reports = heartbeats.measurements();
+      if (Groups.hasIdleMachines(view)) {
+        // A machine that was idle lags while it compiles and replays. So would its successor.
+        reports.keySet().removeIf(heartbeats::hasJustTakenALead);
+      }
+      planIsDue |= outliers.judge(reports, view, strain);
       // What is measured under strain is forgotten, so that nothing moves for it later either.
       speeds.observe(strain == Strain.NONE ? heartbeats.stealPermille() : Map.of());
       if (strain != Strain.RECOVERING) {
@@ -199,6 +206,11 @@ final class ControlLeader implements Server {
         actingLeaders.remove(group, view.getGroups(group).getPreferredLeader());
       }
     }
+  }
+
+  /** Under strain, no machine is worth moving a lead to. */
+  private double slowdown(String node) {
+    return strain == Strain.NONE ? speeds.slowdown(node) : LeadChains.UNFIT;
   }
 
   /** Tries its step on a draft that is thrown away, which costs far less than a whole plan. */
@@ -227,7 +239,7 @@ final class ControlLeader implements Server {
     splitter.enterInto(draft, loop.millis());
     var planner =
         new RebalancePlanner(
-            draft, heartbeats, heartbeats::isLeaderless, outliers::staysSlow, speeds::slowdown);
+            draft, heartbeats, heartbeats::isLeaderless, outliers::staysSlow, this::slowdown);
     if (heartbeats.expectsMoreNodes()) {
       planner.repair();
     } else {

@@ -40,6 +40,7 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
     long version;
     long silentTicks;
     boolean wasMember;
+    long newLeaderUntilTick;
 
     /** For how many more ticks the node's measurements count. */
     long freshTicks;
@@ -109,6 +110,10 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
             || entry.version != heartbeat.getVersion()
             || heartbeat.getRequestRatesMap().keySet().stream().anyMatch(this::isLeaderless)
             || !heartbeat.getNode().equals(entry.node);
+    if (entry.node != null
+        && !entry.requestRates.keySet().containsAll(heartbeat.getRequestRatesMap().keySet())) {
+      entry.newLeaderUntilTick = ticks + timings.slowStartMillis / ControlTimings.TICK_MILLIS;
+    }
     entry.answerNow();
     entry.node = heartbeat.getNode();
     entry.start = heartbeat.getStart();
@@ -156,6 +161,11 @@ final class HeartbeatTable implements RebalancePlanner.SavedViews {
           }
         });
     return reports;
+  }
+
+  boolean hasJustTakenALead(String node) {
+    var entry = entries.get(node);
+    return entry != null && ticks < entry.newLeaderUntilTick;
   }
 
   /** What the hosts take of those nodes, as far as they have said. */

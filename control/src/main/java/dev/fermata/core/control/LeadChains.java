@@ -21,13 +21,13 @@ import java.util.function.ToDoubleFunction;
 final class LeadChains {
   record Handover(int group, String to) {}
 
-  /** One handover is worth making a usual shard quicker by this fraction. */
-  private static final double HANDOVER_PRICE = 0.25;
+  /** Under load a handover stalls its shard, so one must spare a usual shard half its time. */
+  private static final double HANDOVER_PRICE = 1;
 
   private static final int MAX_HANDOVERS = 5;
 
   /** The slowdown of a machine that is set aside or shared. Leaving it is worth any chain. */
-  private static final double UNFIT = 100;
+  static final double UNFIT = 100;
 
   private record Chain(List<Handover> handovers, double saving) {
     static final Chain NONE = new Chain(List.of(), 0);

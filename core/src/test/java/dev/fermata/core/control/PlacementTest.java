@@ -201,7 +201,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1.2, false", "1, 1.3, true", "3, 1.05, false", "3, 1.2, true"})
+  @CsvSource({"1, 1.9, false", "1, 2.1, true", "3, 1.3, false", "3, 1.4, true"})
   void aLeadLeavesASlowerMachineOnlyIfThatIsWorthAHandover(
       int weight, double slowdown, boolean leaves) {
     bootstrap(300, 3, 64, 3);
@@ -228,7 +228,7 @@ class PlacementTest implements RebalancePlanner.SavedViews {
     rebalance();
     assertThat(leaders()).isEqualTo(before);
 
-    edit(draft -> draft.setWeight(busy, 10));
+    edit(draft -> draft.setWeight(busy, 40));
     rebalance();
     assertThat(leaders()).doesNotHaveDuplicates().element(busy).isEqualTo(quick);
     assertThat(moves).isZero();

@@ -3,13 +3,14 @@ package dev.fermata.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.control.UnevenMachines.Condition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts what the control group moves among many machines. See journal/idle-machines.md. */
 class UnevenMachinesTest {
   @ParameterizedTest
-  @CsvSource({"1, 78, 210, 3.5", "2, 78, 210, 3.5", "3, 78, 210, 3.5", "1, 300, 130, 2"})
+  @CsvSource({"1, 78, 150, 6", "2, 78, 150, 6", "3, 78, 150, 6", "1, 300, 70, 6"})
   void leadsLeaveSlowMachinesForIdleOnesAndNothingIsCopied(
       long seed, int nodes, int handovers, double slowLeads) {
     var machines = new UnevenMachines(seed, nodes, 64);
@@ -33,6 +34,21 @@ class UnevenMachinesTest {
     assertThat(counts.setAside).isZero();
     assertThat(counts.handovers).isZero();
     assertThat(counts.copies).isZero();
+  }
+
+  @Test
+  void itsSuccessorIsNotJudgedOnItsFirstSeconds() {
+    var machines = new UnevenMachines(1, 300, 64);
+    var _ = machines.run(5, Condition.CALM);
+    machines.setLag(machines.leaders().get(1), 400);
+    var _ = machines.run(2, Condition.CALM);
+    var successor = machines.leaders().get(1);
+    machines.setLag(successor, 400);
+
+    var _ = machines.run(5, Condition.CALM);
+    assertThat(machines.leaders().get(1)).isEqualTo(successor);
+    var _ = machines.run(6, Condition.CALM);
+    assertThat(machines.leaders()).doesNotContain(successor);
   }
 
   @ParameterizedTest

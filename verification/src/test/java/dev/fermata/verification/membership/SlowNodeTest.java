@@ -91,6 +91,7 @@ class SlowNodeTest {
   @Test
   void amongMoreMachinesThanShardsItsLeadGoesToAnIdleOneAndStaysThere() {
     start(1, 10);
+    fleet.scheduler.runFor(10_000); // New leaders are not judged.
     var victim = leaders().get(1);
     var replicas = replicas();
 
@@ -113,7 +114,7 @@ class SlowNodeTest {
     var victim = leaders().get(1);
     for (var node : fleet.view().getNodesList()) {
       var measurements = fleet.node(node.getId()).state().routing().measurements();
-      measurements.onSteal(node.getId().equals(victim) ? 550 : 50, true);
+      measurements.onSteal(node.getId().equals(victim) ? 750 : 50, true);
     }
 
     fleet.scheduler.runFor(30_000);
