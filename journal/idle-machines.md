@@ -28,7 +28,7 @@ Each machine stalls for 1 to 4 s about every 40 minutes, and lags when it is ful
 The means follow the real runs. **The lengths of the spells and the stalls are guesses,** since those runs kept only means over periods. With its first parameters, the model gave the old code 64 to 114 verdicts and 115 to 205 handovers, against the real 119 and 235.
 It gave only 3 to 6 copies, against 62. The real load was started and stopped many times, which changes weights, and the model's is steady. That may be the reason, but we did not show it.
 
-Each cell has the range of three seeds. Leads that share a machine, or are on a slow one, are means over the time.
+"After" is the first version, with a handover's price of 0.25. [Real machines then changed it](#on-78-real-machines). Each cell has the range of three seeds. Leads that share a machine, or are on a slow one, are means over the time.
 
 | | Set aside | Handovers | Copies | Leads that share | Leads on slow machines |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Each cell has the range of three seeds. Leads that share a machine, or are on a 
 | 6 machines and 12 shards, calm, before | 16 to 24 | 90 to 121 | 4 to 8 | All | 0.7 to 1.3 |
 | After | 15 to 28 | 86 to 145 | 3 to 9 | All | 0.8 to 1.5 |
 
-**The miss: 78 calm machines hand over no fewer leads than before.** Each machine that goes bad costs a chain of handovers, and with only 13 idle machines the chains are seldom direct.
+**In that version, 78 calm machines handed over no fewer leads than before.** Each machine that goes bad costs a chain of handovers, and with only 13 idle machines the chains are seldom direct.
 About 117 handovers follow from verdicts alone, which the manual promises within seconds. The price of a handover decides the rest, and the last row has a price that no steal can pay.
 
 | 78 machines, calm; means of three seeds | Set aside | Handovers | Leads that share | Leads on slow machines |
@@ -56,11 +56,29 @@ About 117 handovers follow from verdicts alone, which the manual promises within
 | Chains at a price of 0.25, without the scattering | 75 | 159 | 2.6 | 3.4 |
 | Scattered, at 0.05 | 64 | 356 | 0.6 | 1.3 |
 | At 0.15 | 61 | 240 | 0.5 | 2.0 |
-| **At 0.25** | 61 | 178 | 0.5 | 2.5 |
+| At 0.25 | 61 | 178 | 0.5 | 2.5 |
 | At 0.5 | 61 | 136 | 0.5 | 3.8 |
 | At 20 | 62 | 117 | 0.5 | 4.3 |
 
-At 0.25, a machine that loses a quarter of its time is worth one handover, and one that loses half is worth three. The three worst homes on the real machines had lost 37 to 57%. Only real machines can say whether a lower price gives a better p99.
+At 0.25, a machine that loses a quarter of its time is worth one handover, and one that loses half is worth three. The three worst homes on the real machines had lost 37 to 57%.
+
+## On 78 real machines
+
+The first version (`72d2fd0a0`) ran once, on noisy hosts. It handed over 114 leads in six minutes. At 10,000 purchases a second its p99 was 4.6 s, all from one cascade of ten seconds.
+A node was set aside, and its lead went to a machine that had led nothing. That one fell silent while it compiled and replayed, and three more nodes were set aside in turn, each with a chain.
+
+**Wrong guess: that a handover costs its shard a fraction of a second.** Under load it costs seconds, and the model has no cold code. Three things changed together.
+
+- The price is 1 and not 0.25. A usual shard then leaves only a machine that is half as fast as its next one.
+- In a cluster with idle machines, a node that has just taken a lead is not judged for 8 s.
+- No chain begins under strain. The lead of a sick node then goes to a follower, as it does in a small cluster.
+
+| The model, 17 calm minutes | Set aside | Handovers | Copies | Leads that share | Leads on slow machines |
+| --- | --- | --- | --- | --- | --- |
+| 78 machines, three seeds | 48 to 54 | 76 to 99 | 0 | 0.3 to 0.5 | 3.6 to 5.3 |
+| 300 machines, one seed | 140 | 61 | 0 | 0.0 | 3.6 |
+
+So there are half as many handovers as with the old code, and **about as many leads on slow machines.** What stands in the way is the cost of a handover to a machine that has never led. Nothing here lowers that.
 
 ## Options
 
@@ -93,6 +111,7 @@ The cluster is overloaded while most nodes that lead have a lag of 10 ms. The us
 
 - A successor in a very large cluster has never led. On 12 real machines, that once made a failover's longest wait 1,046 ms and not 854, and on 300 it was one of four suspects for a stall of 9 s.
 - 64 shards now lie on up to 64 sets of nodes, and not on 22 or 26. Two deaths in different zones are more likely to stop some shard, and stop fewer when they do.
+- In a large cluster, a sick machine that has just taken a lead keeps it for up to 8 s longer.
 - A machine that is sick when the whole cluster restarts keeps its leads for a minute.
 - A machine that loses time to its host stays ready, so clients of a large cluster keep asking it.
 - A cluster that was founded on fixed sets keeps them, as in the second row above. One with more nodes than replicas copies up to two thirds of its replicas once, after its upgrade.
