@@ -152,7 +152,11 @@ public final class ChannelPart {
   }
 
   private boolean threatens(ChannelPart other) {
-    return (takes && other.hasFloor) || (puts() && other.hasCeiling);
+    return other.isThreatenedBy(takes, puts());
+  }
+
+  boolean isThreatenedBy(boolean anyTake, boolean anyPut) {
+    return (anyTake && hasFloor) || (anyPut && hasCeiling);
   }
 
   private void claim(Pattern pattern, Bounds bounds) {

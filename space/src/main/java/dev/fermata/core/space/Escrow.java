@@ -49,6 +49,7 @@ public final class Escrow {
   private long netLoss;
   private long netGain;
   private int changers;
+  private int takers;
   private boolean keepsSums;
 
   /** Until then, how many puts are held. That bounds the work of catching up. */
@@ -63,8 +64,13 @@ public final class Escrow {
     return channelParts;
   }
 
-  public boolean isChanging() {
+  private boolean isChanging() {
     return changers > 0;
+  }
+
+  /** Whether some hold is of a kind that could make a claim of this part false. */
+  public boolean threatens(ChannelPart channelPart) {
+    return channelPart.isThreatenedBy(takers > 0, gains > 0);
   }
 
   /** Whether some hold may change a tuple that matches the pattern. */
@@ -268,6 +274,7 @@ public final class Escrow {
     netLoss += sign * Math.min(net, 0);
     netGain += sign * Math.max(net, 0);
     gains += sign * channelPart.gains();
+    takers += channelPart.takes() ? sign : 0;
     changers += channelPart.changes().isEmpty() ? 0 : sign;
   }
 

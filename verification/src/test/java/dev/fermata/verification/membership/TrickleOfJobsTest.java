@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fermata.core.cluster.Admin;
 import dev.fermata.core.inspect.Activity;
+import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.verification.known.KnownBug;
 import java.util.List;
@@ -33,13 +34,50 @@ class TrickleOfJobsTest {
   }
 
   @Test
-  @KnownBug(number = 3153, failsWith = "conflicts for each job")
   void alsoIfManyWaitAlready() {
     for (int waiter = 0; waiter < WAITERS; waiter++) {
       start("takesJob", waiter);
       fleet.scheduler.runFor(2);
     }
     assertThatConflictsAreFew(_ -> {});
+  }
+
+  /** The new leader of their home tells the channel's shard again what they wait for. */
+  @Test
+  @KnownBug(number = 3153, failsWith = "conflicts for each job")
+  void andIfTheirHomeFailsOver() {
+    for (int waiter = 0; waiter < 4 * WAITERS; waiter++) {
+      start("takesJob", waiter);
+      fleet.scheduler.runFor(1);
+    }
+    var router = fleet.node("n1").lane(0).router();
+    int home = Groups.ofShard(1 - router.shardOf(""));
+    var leader = fleet.view().getGroups(home).getPreferredLeader();
+    assertThatConflictsAreFew(
+        job -> {
+          if (job == JOBS / 2) {
+            fleet.admin(leader).handOverLeads(() -> {});
+          }
+        });
+  }
+
+  /** Over such links, the hold of some put is always open. */
+  @Test
+  void takersThatHaveMetConflictsDoNotWaitForThePutsToEnd() {
+    fleet.scheduler.runFor(3_000);
+    fleet.machines.keySet().forEach(node -> fleet.extraDelayMillis.put(node, 10L));
+    int jobs = 500;
+    for (int job = 0; job < jobs; job++) {
+      start("takesJob", job);
+      start("putsJob", job);
+      fleet.scheduler.runFor(20);
+    }
+
+    assertThat(activity().running()).as("workflows that have not ended").isLessThan(jobs / 5);
+  }
+
+  private Activity activity() {
+    return Region.valueOf(fleet.await(fleet.node("n1").lane(0).inspector()::activity));
   }
 
   private void assertThatConflictsAreFew(IntConsumer beforeJob) {
@@ -52,7 +90,7 @@ class TrickleOfJobsTest {
       fleet.scheduler.runFor(20);
     }
 
-    Activity activity = Region.valueOf(fleet.await(fleet.node("n1").lane(0).inspector()::activity));
+    var activity = activity();
     double jobsPerSecond =
         activity.types().stream()
             .filter(it -> it.type().equals("putsJob"))

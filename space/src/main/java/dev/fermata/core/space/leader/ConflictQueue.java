@@ -216,7 +216,7 @@ final class ConflictQueue {
       leave(queueEntry);
       queueEntries.remove(queueEntry.contender.getWorkflow());
       queueEntry.grant(stalePatterns(queueEntry));
-    } else if (verdict == Verdict.BUSY || (exclusive && isChanging(queueEntry))) {
+    } else if (verdict == Verdict.BUSY || (exclusive && isThreatened(queueEntry))) {
       waitForHolds(queueEntry);
     } else if (queueEntry.contested.stream()
         .noneMatch(channelPart -> mustWait(queueEntry, channelPart, exclusive))) {
@@ -323,9 +323,13 @@ final class ConflictQueue {
         || space.holds.on(channelPart.channel()).judge(channelPart) != Verdict.GRANTED;
   }
 
-  private boolean isChanging(QueueEntry queueEntry) {
+  /**
+   * An exclusive turn waits only for the holds that could overtake it. It keeps no others back, so
+   * those might never end, as with the puts of a steady stream of jobs.
+   */
+  private boolean isThreatened(QueueEntry queueEntry) {
     return queueEntry.contested.stream()
-        .anyMatch(channelPart -> space.holds.on(channelPart.channel()).isChanging());
+        .anyMatch(channelPart -> space.holds.on(channelPart.channel()).threatens(channelPart));
   }
 
   /**

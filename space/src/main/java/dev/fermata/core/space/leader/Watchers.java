@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>To avoid a thundering herd, a commit wakes only as many takers as it added copies: those that
  * want the fewest first, and among those the oldest. A woken taker may never commit, so while the
- * tuples remain, the other takers are woken in waves that double in size.
+ * tuples remain, the other takers are woken in waves. A wave is for the copies that have stayed
+ * since the last one. Waves double in size only while no copy is taken.
  *
  * <p>Patterns with conditions are counted a slice at a time, and wait for a counter if they need
  * one. If a commit has too many tuples to test against its channel's patterns, all those patterns
@@ -104,11 +105,35 @@ final class Watchers {
     }
   }
 
+  /** What has happened to a topic's copies while its next wave has been waiting. */
+  private static final class Wave {
+    /** How many copies' takers were woken last. */
+    final long woken;
+
+    long added;
+    boolean anyTaken;
+    boolean isDue;
+
+    Wave(long woken) {
+      this.woken = woken;
+    }
+
+    void note(long change) {
+      added = Math.min(added + Math.clamp(change, 0, MAX_COPIES), MAX_COPIES);
+      anyTaken |= change < 0;
+    }
+
+    /** For how many copies it wakes takers. The new ones have had theirs already. */
+    long size(long count) {
+      return anyTaken ? Math.clamp(count - added, 0, 2 * woken) : 2 * woken;
+    }
+  }
+
   /** The interests in one pattern. */
   private static final class Topic {
     final Pattern pattern;
     final NavigableSet<Interest> interests = new TreeSet<>(Interest.ORDER);
-    boolean waveIsDue;
+    @Nullable Wave nextWave;
     boolean awaitsCounter;
 
     Topic(Pattern pattern) {
@@ -255,7 +280,7 @@ final class Watchers {
         if (nets == null) {
           addCopies(uncountedChannels, channelPart.channel(), channelPart.gains());
         } else {
-          nets.forEach(this::noteChange);
+          nets.forEach(this::noteCommit);
         }
       }
     }
@@ -267,6 +292,13 @@ final class Watchers {
     if (!sliceIsDue) {
       wakeSlice();
     }
+  }
+
+  private void noteCommit(Topic topic, long change) {
+    if (topic.nextWave != null) {
+      topic.nextWave.note(change);
+    }
+    noteChange(topic, change);
   }
 
   private void noteChange(Topic topic, long newCopies) {
@@ -326,7 +358,12 @@ final class Watchers {
       return;
     }
     long count = space.channels.count(topic.pattern);
-    fireFalse(topic, count, newCopies);
+    long copies = newCopies;
+    if (topic.nextWave != null && topic.nextWave.isDue) {
+      copies += topic.nextWave.size(count);
+      topic.nextWave = null;
+    }
+    fireFalse(topic, count, copies);
     firesLeft -= (int) cost.getAsLong() - 1;
   }
 
@@ -345,19 +382,19 @@ final class Watchers {
       }
     }
     var unserved = topic.firstFalse(Role.TAKER, count);
-    if (unserved != null && !topic.waveIsDue) {
+    if (unserved != null && topic.nextWave == null) {
       long woken = Math.max(newCopies - copiesLeft, unserved.bound + 1);
-      scheduleWave(topic, 2 * Math.min(woken, MAX_COPIES));
+      scheduleWave(topic, new Wave(Math.min(woken, MAX_COPIES)));
     }
   }
 
-  private void scheduleWave(Topic topic, long copies) {
-    topic.waveIsDue = true;
+  private void scheduleWave(Topic topic, Wave wave) {
+    topic.nextWave = wave;
     deadlines.after(
         deadlines.timings().shard().waveMillis,
         () -> {
-          topic.waveIsDue = false;
-          noteChange(topic, copies);
+          wave.isDue = true;
+          noteChange(topic, 0);
           wakeUnlessDue();
         });
   }
