@@ -24,6 +24,7 @@ A cut of the journal that removes an output **seals** the workflow, at the posit
 An unknown date counts as newer. The one exception is the match for whose change it was cut. Only a waiver lifts the seal, and its position only moves back.
 
 A run whose exception has found something new must find all else as the earlier runs did before their outputs. So it has either other data or a reply, and a wrong commit needs both.
+A posted answer to an earlier run's call passes only if the rerun has found and said just what that run did ([bug 4480](bugs/4480-the-same-stock-buys-at-another-price.md)).
 
 Every event passes `Conversation.pass` from `JournalTail.record`. That is a switch over the event's verb with no default, so a new kind of input does not compile until somebody has decided about it.
 A match or a peek that has not told the gate what it found fails, and one that has no date for its tuples pauses.
@@ -87,6 +88,7 @@ Each row has two programs whose journals, calls and inputs are the same, event f
 | 3273 `stock` | An approver puts a permit on a channel that is declared as stock. | A supplier delivers a lamp. | Read a price, call, take a newer tuple from stock, commit the price. The declaration is the program's own word that this is no reply. |
 | 3271 `call` | The goods are shipped when the period for cancelling ends. | A reminder is mailed when a day ends. | Read, wait for a message, time out, send a call with side effects. |
 | 3274 | After a waiver, the other branch wins a race. | An operator wants the order run with its new timeout. | The rerun has other timeouts, so it runs another race. It is paused first, and ships only on the operator's word. |
+| 4480 | A rerun finds its request approved, and takes the price from a tariff by the hour. | A rerun finds a new counter, and shows a new time stamp. | Match, read the clock, show something, be cut at that match, find a new tuple, read the clock, commit. |
 | K8 | An offer's expiry is brought forward, and an old reading of the clock passes it. | An order commits the time at which it was placed. | Read a tuple, read the clock, get a reply. A replay with a new clock would make every such commit differ. |
 
 For 3271 `call` one could stop both. A rerun would then seal every approval that has had a harmless change before a reminder, and its yes would need an operator. For 3273 `response`, every counter with a mail after it would.

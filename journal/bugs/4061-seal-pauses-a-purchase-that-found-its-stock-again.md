@@ -10,4 +10,7 @@
 
 **Why the tests missed it.** No test of the seal had a rerun that finds the same stock while a call is out.
 
-**Open.** Only `ChaosIT` has shown the bug, and it has not run on the fix. The fix narrows a safety rule, and nobody has attacked it yet.
+**Test.** `RestockedPurchaseTest` takes an item away in the middle of a Tidewell purchase, and brings it back after each of six delays. It fails if the exemption is taken out.
+A posted answer of the auditor would itself be a reply, and the kit's own puts are too coarse to land inside a rewind, so two workflows move the stock.
+
+**The first fix was too wide.** It let a yes to 900 buy at 90,000 in six ways ([4480](4480-the-same-stock-buys-at-another-price.md)). The rerun must now also have repeated every output.

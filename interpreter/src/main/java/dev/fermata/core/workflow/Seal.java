@@ -31,17 +31,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: only a waiver lifts a seal, and the position of a seal only moves back.
  */
 public final class Seal {
-  /** With more, a run that has used the exception is paused. */
-  static final int MAX_PREMISES = 64;
-
-  /** No run repeats this one, so it stands for those that are not known. */
-  static final SealState.Premise UNKNOWN_PREMISES = SealState.Premise.getDefaultInstance();
-
   private final Interpreter interpreter;
+  private final JournalTail journal;
   private final ConversationState.Builder state;
 
-  Seal(Interpreter interpreter, ConversationState.Builder state) {
+  Seal(Interpreter interpreter, JournalTail journal, ConversationState.Builder state) {
     this.interpreter = interpreter;
+    this.journal = journal;
     this.state = state;
   }
 
@@ -56,16 +52,10 @@ public final class Seal {
     return cause.setMatch(identityOf(match.digest(), finding.getAlternative())).build();
   }
 
-  static SealState.Premise premiseOf(Wait.Matching match, Finding finding) {
-    var premise = SealState.Premise.newBuilder();
-    premise.setMatch(identityOf(match.digest(), finding.getAlternative()));
-    return premise.setResult(Inputs.hashOf(match.digest(), finding)).build();
-  }
-
   /**
    * What the exception knows a match by. A tuple for another alternative comes in place of none.
    */
-  private static long identityOf(int digestOfMatch, int alternative) {
+  static long identityOf(int digestOfMatch, int alternative) {
     // A match that finds nothing has the alternative 0.
     return Keys.mix(digestOfMatch, Math.max(1, alternative));
   }
@@ -121,26 +111,23 @@ public final class Seal {
         !SerialOrder.isBefore(since, state.getUnsaidSince()),
         "the seal of %s lies after an output that is removed",
         interpreter);
-    addPremises(terms == null ? List.of(UNKNOWN_PREMISES) : terms.getPremisesList());
+    premises().noteRemovedOutputs(journal.length(), state.getSaid(), terms);
   }
 
-  /** The next run must repeat what this cut has removed. */
-  void noteCut(long length) {
-    if (state.hasSeal()) {
-      state.getSealBuilder().getPremisesBuilderList().stream()
-          .filter(it -> it.getRepeatedUntil() > length)
-          .forEach(SealState.Premise.Builder::clearRepeatedUntil);
+  /**
+   * Must follow each load, since the state may tell of events that the journal no longer has.
+   *
+   * @param terms null unless a false match has caused a cut
+   */
+  void noteLength(long length, @Nullable RetryTerms terms) {
+    if (isWhole()) {
+      premises().noteCut(length, terms);
     }
   }
 
-  private void addPremises(List<SealState.Premise> premises) {
-    var seal = state.getSealBuilder();
-    for (var premise : premises) {
-      var kept = seal.getPremisesCount() < MAX_PREMISES ? premise : UNKNOWN_PREMISES;
-      if (!(seal.hasCause() && premise.getMatch() == seal.getCause().getMatch())
-          && seal.getPremisesList().stream().noneMatch(it -> it.getResult() == kept.getResult())) {
-        seal.addPremises(kept);
-      }
+  void noteOutput() {
+    if (isWhole()) {
+      premises().noteOutput(interpreter.outputs().hash(), journal.position());
     }
   }
 
@@ -171,9 +158,7 @@ public final class Seal {
       return false;
     }
     var seal = state.getSeal();
-    return seal.getHasOldReply()
-        || (seal.getHasFoundNew()
-            && seal.getPremisesList().stream().anyMatch(it -> it.getRepeatedUntil() == 0));
+    return seal.getHasOldReply() || (seal.getHasFoundNew() && !premises().areRepeated());
   }
 
   /**
@@ -219,21 +204,18 @@ public final class Seal {
     if (applies()
         && isWhole()
         && interpreter.conversation().oldCalls.wasOut(deed.getCall())
-        && !hasFoundTheSame()) {
+        && !isTheSameRun()) {
       throw Conflicts.overAReply("the answer to " + Descriptions.subject(deed), branch.location());
     }
   }
 
   /**
-   * Whether the run was cut for stock, and has found again all that the earlier runs' outputs had
-   * rested on. Then there is no other data for an answer to have been given for.
+   * Whether the run was cut for stock, and has since found and said just what the earlier runs did.
+   * Then there is no other data for an answer to have been given for.
    */
-  private boolean hasFoundTheSame() {
+  private boolean isTheSameRun() {
     var seal = state.getSeal();
-    return !seal.hasCause()
-        && !seal.getHasOldReply()
-        && seal.getPremisesCount() > 0
-        && seal.getPremisesList().stream().allMatch(it -> it.getRepeatedUntil() > 0);
+    return !seal.hasCause() && !seal.getHasOldReply() && premises().isTheSameRun();
   }
 
   /**
@@ -243,11 +225,8 @@ public final class Seal {
    */
   void admitFinding(
       Branch branch, Wait.Matching match, Finding finding, Position putBy, long event) {
-    if (state.getSeal().getPremisesCount() > 0 && applies()) {
-      long result = Inputs.hashOf(match.digest(), finding);
-      state.getSealBuilder().getPremisesBuilderList().stream()
-          .filter(it -> it.getResult() == result && it.getRepeatedUntil() == 0)
-          .forEach(it -> it.setRepeatedUntil(event + 1));
+    if (applies() && isWhole()) {
+      premises().noteLook(SealPremises.of(event, match, finding));
     }
     if (finding.hasSnapshot() || !covers(match)) {
       return;
@@ -311,6 +290,10 @@ public final class Seal {
     return seal.hasCause()
         && seal.getCause().getMatch() == identityOf(match.digest(), alternative)
         && seal.getSaid() == interpreter.outputs().hash();
+  }
+
+  private SealPremises premises() {
+    return new SealPremises(state.getSealBuilder());
   }
 
   private boolean applies() {
