@@ -70,7 +70,7 @@ final class Copy {
     new Walk(
             constants,
             false,
-            it -> isShared(it) ? shared : reshaper.reshape(it, shapes.exactlyOf(it)),
+            it -> isShared(it) ? shared : reshaper.reshape(it, shapes.ofACopy(it)),
             steps)
         .from(value);
   }

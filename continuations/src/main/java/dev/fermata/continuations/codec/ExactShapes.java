@@ -175,7 +175,7 @@ final class ExactShapes {
   }
 
   /** The exceptions left out are those whose fields a program has no way to read. */
-  private static boolean hasFieldsOfTheJdk(Class<?> type) {
+  static boolean hasFieldsOfTheJdk(Class<?> type) {
     return type != Throwable.class
         && type != NullPointerException.class
         && type != DateTimeParseException.class

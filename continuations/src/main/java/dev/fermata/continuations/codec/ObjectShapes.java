@@ -132,11 +132,7 @@ final class ObjectShapes {
    * Returns an exception's shape: its message, causes and fields, and the program's top stack line.
    */
   static Shape ofException(Class<? extends Throwable> type) {
-    Class<?> jdkBase = type;
-    while (!Shapes.isJdk(jdkBase)) {
-      jdkBase = jdkBase.getSuperclass();
-    }
-    if (!keepsOnlyItsMessage(jdkBase)) {
+    if (!keepsOnlyItsMessage(type)) {
       return Shape.unsavable(type, MUTABLE);
     }
     Field[] fields = fieldsOf(type, true);
@@ -174,8 +170,11 @@ final class ObjectShapes {
         .named(type.getName());
   }
 
-  private static boolean keepsOnlyItsMessage(Class<?> jdkException) {
-    Class<?> author = reflect(() -> jdkException.getMethod("getMessage")).getDeclaringClass();
+  static boolean keepsOnlyItsMessage(Class<?> exception) {
+    if (!Shapes.isJdk(exception)) {
+      return keepsOnlyItsMessage(exception.getSuperclass());
+    }
+    Class<?> author = reflect(() -> exception.getMethod("getMessage")).getDeclaringClass();
     return author == Throwable.class || author == NullPointerException.class;
   }
 

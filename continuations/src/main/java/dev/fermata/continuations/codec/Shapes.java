@@ -50,6 +50,7 @@ final class Shapes {
   private final ClassTable table;
   private final Map<Class<?>, Shape> byType = new ConcurrentHashMap<>();
   private final Map<Class<?>, Shape> exceptions = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Shape> copiedExceptions = new ConcurrentHashMap<>();
   private final Map<String, Shape> byName = new ConcurrentHashMap<>();
 
   Shapes(
@@ -130,6 +131,13 @@ final class Shapes {
       return exact;
     }
     return ExactShapes.checked(value, value instanceof Throwable ? ofException(type) : of(type));
+  }
+
+  /** The same for a copy, which never leaves this JVM. */
+  Shape ofACopy(Object value) {
+    return value instanceof Throwable && ExceptionShapes.needsFieldsOfTheJdk(value.getClass())
+        ? copiedExceptions.computeIfAbsent(value.getClass(), ExceptionShapes::withFieldsOfTheJdk)
+        : exactlyOf(value);
   }
 
   private Shape ofException(Class<?> type) {

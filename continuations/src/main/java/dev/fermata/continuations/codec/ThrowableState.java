@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * What no getter of {@code Throwable} tells. It is read from the fields of the serialized form,
  * which are part of the JDK's specification. None of the program's code runs for that.
  *
+ * @param message as the constructor has set it
  * @param hasCause whether the cause has been set, even if to null, so that it cannot be set again
  */
-record ThrowableState(boolean hasCause, @Nullable Throwable cause, boolean suppresses) {
+record ThrowableState(
+    @Nullable String message, boolean hasCause, @Nullable Throwable cause, boolean suppresses) {
   private static final MethodHandle WRITE_FIELDS =
       ObjectShapes.reflect(
           () -> {
@@ -37,6 +39,7 @@ record ThrowableState(boolean hasCause, @Nullable Throwable cause, boolean suppr
     }
     Object cause = fields.objects.get("cause");
     return new ThrowableState(
+        (String) fields.objects.get("detailMessage"),
         cause != thrown,
         cause == thrown ? null : (Throwable) cause,
         fields.objects.get("suppressedExceptions") != null);

@@ -21,7 +21,9 @@ public final class Stop extends Halt {
   /** The program ran out of its budget, or broke a rule that can only be checked at run time. */
   public static final String HALTED = "halted";
 
-  /** It has held something that no checkpoint can save for too long. Always a pause. */
+  /**
+   * It has long held what cannot be saved, or needs a copy of such an exception. Always a pause.
+   */
   static final String UNSAVABLE = "unsavable";
 
   /** Its program has a constant that all its workflows could change. Always a pause. */
@@ -133,7 +135,9 @@ public final class Stop extends Halt {
   Pause.Aborted pause(boolean setAside) {
     return new Pause.Aborted(
         Ending.newBuilder()
-            .setPause(setAside || (!intended && reason.equals(MALFORMED_TUPLE)))
+            .setPause(
+                setAside
+                    || (!intended && (reason.equals(MALFORMED_TUPLE) || reason.equals(UNSAVABLE))))
             .setCause(cause)
             .setReason(clip(reason, MAX_REASON_CHARS))
             .setDetail(clip(detail, MAX_DETAIL_CHARS))

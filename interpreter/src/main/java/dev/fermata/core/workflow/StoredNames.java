@@ -21,6 +21,7 @@ final class StoredNames {
           named("Inputs$Saved", Inputs.Saved.class),
           named("Interpreter$Bookkeeping", Interpreter.Bookkeeping.class),
           named("Interpreter$Saved", Interpreter.Saved.class),
+          named("JoinedFailure$HandedOut", JoinedFailure.HandedOut.class),
           named("Mailroom$Saved", Mailroom.Saved.class),
           named("Outputs$Saved", Outputs.Saved.class),
           named("Past", Past.class),

@@ -3,11 +3,17 @@ package dev.fermata.testkit.forks;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Fork;
 import dev.fermata.api.Workflow;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /** Workflows whose branches reach one object in two ways. */
 final class Sharers {
@@ -20,6 +26,12 @@ final class Sharers {
   static final class Refused extends RuntimeException {
     private static final long serialVersionUID = 1;
     final transient List<String> fees = new ArrayList<>();
+  }
+
+  static final class Unmatched extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    final transient List<Matcher> matchers =
+        new ArrayList<>(List.of(Pattern.compile("a").matcher("")));
   }
 
   private Sharers() {}
@@ -39,22 +51,59 @@ final class Sharers {
     return first.join() + " " + second.join();
   }
 
-  /** The exception cannot be copied, and this many branches join its branch. */
+  /** The exception, or its cause, has fields that the JDK declares. */
   @Workflow
   static String unparsed(Flow flow, Joiners joiners) {
-    Fork<Nothing> failing =
-        flow.fork(branch -> fail(branch, new IllegalStateException(new ParseException("no", 7))));
-    return "" + flow.forkEach(joiners.names(), (_, _) -> offsetOf(failing)).join();
+    Fork<Nothing> failing = flow.fork(_ -> throwOneOfTheJdks(joiners.thrown()));
+    return "" + flow.forkEach(joiners.names(), (_, _) -> addANote(failing)).join();
   }
 
-  record Joiners(List<String> names) {}
+  /** The exception cannot be copied, until its first joiner has emptied it. */
+  @Workflow
+  static int unmatched(Flow flow, Joiners joiners) {
+    Fork<Nothing> failing =
+        flow.fork(
+            _ -> {
+              throw new Unmatched();
+            });
+    int caught = 0;
+    for (var _ : joiners.names()) {
+      try {
+        failing.join();
+      } catch (Unmatched e) {
+        e.matchers.clear();
+        caught++;
+      }
+      flow.sleep(Duration.ofSeconds(1));
+    }
+    return caught;
+  }
 
-  private static int offsetOf(Fork<Nothing> failing) {
+  record Joiners(String thrown, List<String> names) {}
+
+  private static Nothing throwOneOfTheJdks(String which) {
+    switch (which) {
+      case "uri" -> URI.create("a b");
+      case "pattern" -> Pattern.compile("(");
+      case "format" -> String.format(Locale.ROOT, "%d", (Object) which);
+      default -> throw new IllegalStateException(new ParseException("no", 7));
+    }
+    return new Nothing();
+  }
+
+  private static String addANote(Fork<Nothing> failing) {
     try {
-      failing.join();
-      return 0;
-    } catch (IllegalStateException e) {
-      return ((ParseException) e.getCause()).getErrorOffset();
+      return "" + failing.join();
+    } catch (RuntimeException e) {
+      e.addSuppressed(new IllegalArgumentException("a note"));
+      var told =
+          switch (e.getCause() == null ? e : e.getCause()) {
+            case ParseException it -> it.getMessage() + it.getErrorOffset();
+            case URISyntaxException it -> it.getMessage();
+            case PatternSyntaxException it -> it.getDescription() + it.getIndex();
+            case Throwable it -> it.getMessage();
+          };
+      return e.getSuppressed().length + " " + told;
     }
   }
 

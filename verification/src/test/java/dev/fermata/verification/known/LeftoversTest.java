@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fermata.testkit.TestCluster;
 import org.junit.jupiter.api.Test;
 
-/** Where a program still gets another answer than in plain Java. */
+/** Where a program gets, or once got, another answer than in plain Java. */
 class LeftoversTest {
   private final TestCluster cluster = TestCluster.of(Leftovers.class);
 
@@ -16,8 +16,7 @@ class LeftoversTest {
   }
 
   @Test
-  @KnownBug(number = 3707, failsWith = "the notes that the second joiner sees")
-  void joinersShareNoExceptionThatCannotBeCopied() {
+  void joinersShareNoExceptionWithFieldsOfTheJdk() {
     assertThat(resultOf("notesOfTheSecondJoiner"))
         .as("the notes that the second joiner sees")
         .isOne();
