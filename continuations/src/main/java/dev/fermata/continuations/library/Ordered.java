@@ -32,7 +32,7 @@ public final class Ordered {
 
   @StandsIn(Iterable.class)
   public static <E> Iterator<E> iterator(Iterable<E> source) {
-    if (!(source instanceof Collection<E> collection) || overrides(source, OWN_ITERATOR)) {
+    if (!(source instanceof Collection<E> collection) || hasOwnIterator(source)) {
       return source.iterator();
     }
     return switch (collection) {
@@ -44,6 +44,10 @@ public final class Ordered {
       default ->
           EnumCursor.suits(collection) ? new EnumCursor<>(collection) : new Cursor<>(collection);
     };
+  }
+
+  public static boolean hasOwnIterator(Iterable<?> source) {
+    return overrides(source, OWN_ITERATOR);
   }
 
   /** A linked list is a queue too, but its own iterator notices every change. */

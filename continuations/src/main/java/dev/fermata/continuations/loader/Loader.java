@@ -93,9 +93,13 @@ public final class Loader {
     eachClass(type -> type.methods.forEach(method -> new AllocationChecks(method).apply()));
     eachClass(new Substitutions(known)::apply);
     eachClass(new CollectionHashes(known)::apply);
-    var waits = new WaitAnalysis(known);
+    var direct = new WaitAnalysis(known);
+    if (WaitingIterators.exist(direct)) {
+      eachClass(WaitingIterators::apply);
+    }
+    var waits = WaitingIterators.exist(direct) ? new WaitAnalysis(known) : direct;
     Map<String, byte[]> rewritten = new HashMap<>();
-    eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, waits)));
+    eachClass(type -> rewritten.put(Code.readable(type.name), rewrite(type, direct, waits)));
     stopIfRefused();
 
     classLoader = new ProgramClassLoader(rewritten, files.readable(), host.classLoader());
@@ -266,10 +270,16 @@ public final class Loader {
     }
   }
 
-  private byte[] rewrite(ClassNode type, WaitAnalysis waits) throws AnalyzerException {
+  /**
+   * @param direct the analysis from before the {@link WaitingIterators}. Its sites come first,
+   *     since stored checkpoints know them by their numbers
+   */
+  private byte[] rewrite(ClassNode type, WaitAnalysis direct, WaitAnalysis waits)
+      throws AnalyzerException {
     for (MethodNode method : type.methods) {
       var meter = new Meter(known, method);
-      var sites = waits.sitesIn(method);
+      var sites =
+          Stream.of(direct, waits).flatMap(it -> it.sitesIn(method).stream()).distinct().toList();
       if (!sites.isEmpty()) {
         var rewriter = new FrameRewriter(type, method, meter.frames, waits, waitLocations);
         if (!known.isLibrary(type.name)) {

@@ -59,6 +59,12 @@ final class WaitAnalysis {
         : List.of();
   }
 
+  /** Whether one of the program's instance methods with this signature may wait. */
+  boolean anyMayWait(String name, String descriptor) {
+    return overridable.getOrDefault(name + descriptor, List.of()).stream()
+        .anyMatch(mayWait::contains);
+  }
+
   /** Reports the waits that lie beneath a frame which cannot be saved. */
   void check(ClassNode owner, Consumer<Problem> problems) {
     for (MethodNode method : owner.methods) {

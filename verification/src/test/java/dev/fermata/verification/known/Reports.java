@@ -5,7 +5,9 @@ import dev.fermata.api.Channels;
 import dev.fermata.api.Copies;
 import dev.fermata.api.Flow;
 import dev.fermata.api.Workflow;
+import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 
 /** The workflows of {@link WaitingIteratorTest}. */
 final class Reports {
@@ -28,6 +30,32 @@ final class Reports {
     long count = 0;
     for (var copies : new Rows(flow)) {
       count += copies.count();
+    }
+    return count;
+  }
+
+  interface Tally {
+    default long of(Iterable<Copies<Row>> rows) {
+      long count = 0;
+      for (var copies : rows) {
+        count += copies.count();
+      }
+      return count;
+    }
+  }
+
+  /** One loop goes over a list, over the program's class and over a lambda that waits twice. */
+  @Workflow
+  static long countsEachKind(Flow flow, Row row) {
+    flow.put(ROWS, row);
+    Iterable<Copies<Row>> slow =
+        () -> {
+          flow.sleep(Duration.ofSeconds(1));
+          return flow.readAll(ROWS).iterator();
+        };
+    long count = 0;
+    for (var rows : List.of(flow.readAll(ROWS), new Rows(flow), slow)) {
+      count += new Tally() {}.of(rows);
     }
     return count;
   }

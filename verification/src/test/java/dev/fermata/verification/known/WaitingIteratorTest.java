@@ -15,8 +15,15 @@ class WaitingIteratorTest {
   }
 
   @Test
-  @KnownBug(number = 3711, failsWith = "cannot wait beneath")
   void alsoIfTheVariableIsDeclaredAsAnIterable() {
     assertThat(cluster.start("countsAnIterable", new Reports.Row(1)).result(Long.class)).isOne();
+  }
+
+  @Test
+  void suchALoopResumesFromACheckpoint() {
+    var run =
+        TestCluster.resumingAtEveryWait(Reports.class).start("countsEachKind", new Reports.Row(1));
+
+    assertThat(run.result(Long.class)).isEqualTo(3);
   }
 }
