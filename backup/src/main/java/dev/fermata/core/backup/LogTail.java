@@ -127,6 +127,7 @@ final class LogTail {
           FORGET,
           CLAIM,
           FORGET_CLAIMS,
+          JUDGE_RESTORED_CALLS,
           PURGE,
           ANNOUNCE,
           RETRACT,

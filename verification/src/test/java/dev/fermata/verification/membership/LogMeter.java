@@ -55,7 +55,7 @@ record LogMeter(ObjLongConsumer<String> count) {
   }
 
   /** The observer may replace arguments. */
-  private static <T> T intercepting(Class<T> type, T real, BiConsumer<String, Object[]> observer) {
+  static <T> T intercepting(Class<T> type, T real, BiConsumer<String, Object[]> observer) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),

@@ -442,6 +442,32 @@ class PullTest {
     assertThat(resultOf("w")).isEqualTo(text("paid"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"hurried, true", "hurried, false", "hurriedOnce, false"})
+  void soDoesOneThatAnEarlierReleaseHasRestored(String type, boolean leased) {
+    var outside = new Region.Outside();
+    var old = Region.backedUp(1, outside);
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", type);
+    if (leased) {
+      next();
+    }
+    old.awaitCuts();
+    var region = Region.standby(2, outside);
+    fleet = region.fleet;
+    fleet.logs = OldRestores::around;
+    for (var node : List.of("n1", "n2", "n3")) {
+      fleet.kill(node);
+      fleet.start(node);
+      fleet.awaitRest();
+    }
+    region.restored();
+    fleet.scheduler.runFor(60_000);
+
+    assertThat(standingOf("w").getPaused().getReason()).isEqualTo("restored");
+  }
+
   @Test
   void aRestoredClusterPausesMoreWaitingDeedsThanItReadsAtOnce() {
     var outside = new Region.Outside();

@@ -39,11 +39,12 @@ public final class RestoredCalls implements LeaderTask {
 
   private final Set<String> visiting = new HashSet<>();
   private CallQueue.@Nullable Item lastRead;
+  private boolean hasAskedForAJudge;
 
   public RestoredCalls(WorkflowTable workflows, HomeLog homeLog) {
     this.workflows = workflows;
     this.homeLog = homeLog;
-    if (workflows.restores().since().hasRestoredAt()) {
+    if (workflows.restores().wantsJudging()) {
       for (var service : workflows.callQueue().services()) {
         List.of(Section.HELD, Section.EARLY_RETRY, Section.RETRY)
             .forEach(section -> unread.add(new Line(section, service)));
@@ -60,6 +61,10 @@ public final class RestoredCalls implements LeaderTask {
 
   @Override
   public void tick() {
+    if (workflows.restores().lacksAJudge() && !hasAskedForAJudge) {
+      hasAskedForAJudge = true;
+      homeLog.propose(HomeCommand.newBuilder().setJudgeRestoredCalls(true).build());
+    }
     int room = VISITS_AT_ONCE;
     while (found.isEmpty() && !unread.isEmpty() && room > 0) {
       room -= readOn(unread.element());
@@ -75,7 +80,7 @@ public final class RestoredCalls implements LeaderTask {
 
   /** Returns how many calls it has read. */
   private int readOn(Line line) {
-    long lastDue = workflows.restores().since().getRestoredAt() + MAX_BACKOFF_MILLIS;
+    long lastDue = workflows.restores().restoredAt() + MAX_BACKOFF_MILLIS;
     var page = new ArrayList<CallQueue.Item>();
     workflows
         .callQueue()

@@ -166,6 +166,10 @@ public final class Home {
         fence.raiseTo(command.getFence());
         yield NOTHING;
       }
+      case JUDGE_RESTORED_CALLS -> {
+        restores().beginJudging();
+        yield NOTHING;
+      }
       case PURGE -> {
         retention.purge(command.getPurge(), time);
         yield NOTHING;

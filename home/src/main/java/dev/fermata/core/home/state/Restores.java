@@ -78,7 +78,30 @@ public final class Restores {
     if (!last.getRestoredInto().isEmpty()) {
       next.addClusters(last.getRestoredInto());
     }
-    since = next.build();
+    save(next.build());
+  }
+
+  /**
+   * Whether a release that judged no open calls has made the restore. Its log must keep its results
+   * when an archive replays it, so only a command of its own can {@link #beginJudging}.
+   */
+  public boolean lacksAJudge() {
+    return latest != 0 && knowsClusters() && !since.hasRestoredAt();
+  }
+
+  public void beginJudging() {
+    if (lacksAJudge()) {
+      save(since.toBuilder().setRestoredAt(latest).build());
+    }
+  }
+
+  /** The shard time of the restore whose open calls are to be judged. */
+  public long restoredAt() {
+    return lacksAJudge() ? latest : since.getRestoredAt();
+  }
+
+  private void save(Promotions next) {
+    since = next;
     var rest = since.toByteArray();
     store.put(
         Table.RESTORE.first(),
@@ -107,21 +130,21 @@ public final class Restores {
    * Returns whether there were any.
    */
   public boolean judgeOpenCalls(WorkflowState workflow, long time) {
-    return awaitsItsJudge(workflow) && openCallsOf(workflow, time).judge();
+    return since.hasRestoredAt() && marks(workflow) && openCallsOf(workflow, time).judge();
   }
 
-  /** Whether {@link #judgeOpenCalls} would find any. */
+  /** Whether {@link #judgeOpenCalls} would find any, once the judging has begun. */
   public boolean hasUnjudgedCalls(WorkflowState workflow) {
-    return awaitsItsJudge(workflow) && openCallsOf(workflow, since.getRestoredAt()).exist();
+    return marks(workflow) && wantsJudging() && openCallsOf(workflow, restoredAt()).exist();
   }
 
-  private boolean awaitsItsJudge(WorkflowState workflow) {
-    return since.hasRestoredAt() && marks(workflow);
+  public boolean wantsJudging() {
+    return since.hasRestoredAt() || lacksAJudge();
   }
 
   private CallsOfABackup openCallsOf(WorkflowState workflow, long time) {
     var nobody = new Grant(Owner.getDefaultInstance(), 0, time, latest, true, markOf(workflow));
-    return new CallsOfABackup(workflow.calls(), since.getRestoredAt(), nobody);
+    return new CallsOfABackup(workflow.calls(), restoredAt(), nobody);
   }
 
   /**
