@@ -23,3 +23,7 @@ The simulations had missed it since none let a token stay unspent and then moved
 
 **What is left.** Without a token store, marks cannot be told from an ordinary restart. And a former member that has only hung is not asked at all, so it can lead another that returns with its mark before the store has answered.
 Both need a node that went on from a copy while its first machine stayed up.
+
+`OldMachinesTest` shows the first case, and is expected to fail on it. Three nodes go on from copies by `unsafe-trust-disk`, are drained, and their first machines then acknowledge a commit. With a store they do not.
+No rule among those three can fix it: their disks, their marks and all that they receive are just what they would be after an ordinary restart of a cluster that never moved. They would have to ask somebody else, and that is the token store.
+The second case has no test. It would need a running replica to ask the store before each election, which [the design](../proofs-and-the-last-move.md) rejects, since a failover would depend on the store.

@@ -26,4 +26,16 @@ I knew of the first, and guessed that nine keys in one bucket are too rare to ma
 | Counting insertions and removals from `modCount` | It cannot tell which key was removed when both have happened. |
 | Watching every call that removes a key | That is a list of methods and views, and it costs every removal a look-up. |
 
-**Left to try.** Give programs a subclass of `LinkedHashMap`. Its `removeEldestEntry` hears of every insertion, by whatever method, and can detach the entries that were handed out for that key before. That changes the class of every map, and so its shape and its name, and a `TreeMap` has no such hook.
+**A second attempt, as a prototype.** Both designs give programs a subclass of `LinkedHashMap`. [A small program](../experiments/entries/Cells.java) compares each with plain Java, on 2,000 random programs of 100 steps that keep many entries.
+
+| An entry | Programs that differ, with strings as keys | With 16 keys in one bucket |
+| --- | --- | --- |
+| Looks its key up, as today | 2,000 | 2,000 |
+| Is detached when `removeEldestEntry` hears of an insertion of its key | 1,997 | 2,000 |
+| Reads a cell, which every write of the map updates or gives up | 0 | 1,999 |
+
+So the idea that we had left to try is not enough. It showed that the bug has a second half: an entry whose value is changed through the map and then removed falls back to the value that it had when it was handed out.
+Cells cure both halves. They use no node and no identity hash, so they are deterministic. The last column is no fault of theirs: as above, plain Java's own entries stop following their map once a bucket becomes a tree.
+
+**Why it is still open.** The prototype has two of the map's dozen writing methods. The real change replaces the class of every hash map, and so touches the shapes, the collectors and the class names, in about ten files. A restore has to link the entries of old checkpoints to new cells.
+Each entry that is handed out keeps a cell until its key is put anew, which about doubles the memory of a map that has been iterated. `TreeMap` needs a subclass of its own. After the first fix, we did not want to land that without a tester.

@@ -20,4 +20,7 @@ Reading the fix showed a second case. A page also shows commits that were applie
 
 **Cost.** A shard has one more request for a position in flight while peeks arrive. A commit that is prepared within a round trip after a peek at one of its channels takes one more round trip. The standard purchase makes no peek.
 
-**Left,** by reading: `peekFirst` on one key could return a tuple that was never the first, if an open hold puts an earlier one and is ordered before a commit that the page shows. Serving peeks from a snapshot would end that, and would replace both parts of this fix.
+**A suspicion that was wrong.** We had noted that `peekFirst` on one key could return a tuple that was never the first. There is no such call: `peekFirst` takes only a query of every key, and `peek` takes no order.
+`peekFirst` always reads a snapshot, which `PeeksTest.anOrderedPeekReadsASnapshot` now demands.
+
+**Left,** by reading: the shard reads a page again only if it is empty. A peek whose pattern the worker has to filter, or that passes over malformed tuples, can find nothing on a page that has other rows. That absence can still be torn. Serving peeks from a snapshot would end that, and would replace both parts of this fix.

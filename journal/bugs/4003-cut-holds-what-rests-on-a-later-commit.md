@@ -23,7 +23,9 @@ While a cut is open, a leader writes it into each command when it proposes that,
 Nothing that is needed is lost. Such a command was proposed after the position was given out, and a commit's attempt and holds are proposed before it takes its own. A standby's promise is about what was applied before the opening, which is no part of the tail.
 The first plan was to look at the clock when a command is applied. That is wrong, since an attempt's position is fetched while its append is still being replicated.
 
-**What is left.** A client can carry knowledge past the clock. Under a backup it can read a commit above the position on one node, and start a workflow on another, in the moment before that node or the home has heard of any later position. The backup may then have the start.
+**What is left.** A client can carry knowledge past the clock. Under a backup it can read a commit above the position on one node, and send a transaction to another, in the moment before that node or the home has heard of any later position. The backup may then have that transaction.
+By reading, a message or a posted answer can do the same. The start of a workflow cannot, although we had said so: it fetches a position to learn of deploys, and so raises the clock. `BackupCutTest` shows both, and is expected to fail on the transaction.
+A fix to try is for `StampingLog` to fetch a position before these three commands while a cut is open and the archive is no standby. It does that for some messages already. It was not built, since the path of starts was being rewritten.
 Under a standby it cannot, since the read waits for a later recovery point. During a rolling upgrade, nodes of release 0.6 pass no clock on, so the old rules stay in `LogTail`.
 
 **Test.** `BackupCutTest.aBackupHasNothingThatAWorkflowDidOnSeeingALaterCommit` failed in all four cases without the fix. `LogTailTest` has the rule.

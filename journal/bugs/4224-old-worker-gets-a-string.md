@@ -8,4 +8,4 @@
 
 **Fix.** Types such as `x-amz-json-1.1` now count as JSON. A `String` body that is declared as text stays a string, since guessing from its bytes is the bug that 3357 was. The changelog tells users to check such operations before they upgrade their nodes. Writing the old `body` for old workers would need a way to tell them from workers that speak HTTP themselves.
 
-**Tests.** None for the wider types. The tester's script still fails on the `String` body.
+**Tests.** `OldWorkersTest` has the wider types, and is expected to fail on the `String` body. The tester's script failed on that too.

@@ -23,5 +23,11 @@ final class Looker {
     return looks(flow, input);
   }
 
+  @Workflow
+  static int looksForTheFirst(Flow flow, Nothing input) {
+    var items = Channels.named("items", Item.class).everyKey();
+    return flow.peekFirst(items.ascending(Item::n), 1).size();
+  }
+
   private Looker() {}
 }

@@ -36,6 +36,16 @@ class PeeksTest {
     assertThat(((Pause.Reading) execution.run(0)).find().getPeek()).isTrue();
   }
 
+  /**
+   * A page of the present may show a commit and lack an earlier one, so its order proves nothing.
+   */
+  @Test
+  void anOrderedPeekReadsASnapshot() {
+    var execution = new ExecutionHarness(PROGRAM, "looksForTheFirst", space).execution;
+
+    assertThat(((Pause.Reading) execution.run(0)).find().hasSnapshot()).isTrue();
+  }
+
   @Test
   void anInspectionShowsWhatEachPeekSaw() {
     harness.finish();

@@ -111,7 +111,7 @@ final class ClaimRoutes {
   }
 
   /** A request that declares no type is JSON that the cluster has written. Any other is text. */
-  private static void writeRequest(JsonGenerator json, ByteString request, @Nullable String type)
+  static void writeRequest(JsonGenerator json, ByteString request, @Nullable String type)
       throws IOException {
     if (type == null) {
       Documents.writeRaw(json, "body", request);

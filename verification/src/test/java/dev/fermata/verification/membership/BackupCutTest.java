@@ -25,11 +25,13 @@ import dev.fermata.core.tuple.Patterns;
 import dev.fermata.core.tuple.SerialOrder;
 import dev.fermata.core.workflow.Program;
 import dev.fermata.examples.classics.probes.Waiting;
+import dev.fermata.verification.known.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -204,6 +206,58 @@ class BackupCutTest {
     assertThat(callsAfterTheRestore).isEmpty();
     assertThat(after.getReport().getLabelsList()).isEmpty();
     assertThat(rows("receipts")).isEmpty();
+  }
+
+  /** A start fetches a position, to learn of deploys. That tells its home of the backup's. */
+  @Test
+  void norAWorkflowWhoseClientHadSeenALaterCommit() {
+    var input = json("{'seconds':3600}");
+    assertLacksWhatFollowsALaterCommit(
+        (clients, id) -> this.<Status>done(old, then -> clients.start(id, "nap", input, "", then)));
+  }
+
+  @Test
+  @KnownBug(number = 4003, failsWith = "what follows a commit that the backup lacks")
+  void norSuchAClientsTransaction() {
+    assertLacksWhatFollowsALaterCommit(
+        (clients, id) -> {
+          var receipt = json("{'put':[{'channel':'receipts','key':'%s','tuple':{}}]}", id);
+          this.<Status>done(old, then -> clients.transact(id, receipt, then));
+        });
+  }
+
+  /** The client sees an order on one node, and then goes to one that has heard of no position. */
+  private void assertLacksWhatFollowsALaterCommit(BiConsumer<ClientService, String> follow) {
+    old = Fleet.founded(1, 3, SHARDS, 3);
+    this.<Admin.Deployed>done(old, then -> old.admin("n1").deploy(IDLERS, Map.of(), then));
+    var router = old.node("n1").lane(0).router();
+    var names =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "name" + i)
+            .filter(it -> router.shardOf(it) == router.homeOf(it))
+            .toList();
+    var informed = List.of("n1", old.overview().sequencer().leader());
+    var id = names.stream().filter(it -> !informed.contains(homeOf(it))).findFirst().orElseThrow();
+    var home = homeOf(id);
+    var key = names.stream().filter(it -> !homeOf(it).equals(home)).findFirst().orElseThrow();
+    int shard = router.shardOf(key);
+    var seller = old.node(homeOf(key)).lane(0).clientService();
+
+    var images = open();
+    seal(shard, images);
+    var order = json("{'put':[{'channel':'orders','key':'%s','tuple':{}}]}", key);
+    Status ordered = done(old, then -> seller.transact(key, order, then));
+    follow.accept(old.node(home).lane(0).clientService(), id);
+    IntStream.range(0, SHARDS).filter(it -> it != shard).forEach(it -> seal(it, images));
+    fetch(images);
+    restore(1);
+    Outcome<Status> found = restored.await(then -> clientService(restored).status(id, 0, then));
+
+    assertThat(ordered.getEnding().getCommitted()).isTrue();
+    assertThat(rows("orders")).isEmpty();
+    assertThat(found)
+        .as("what follows a commit that the backup lacks")
+        .isInstanceOf(Outcome.Refused.class);
   }
 
   private String homeOf(String id) {
