@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.schema.Check;
+import dev.fermata.core.schema.Packet;
 import dev.fermata.core.schema.SpaceRequest;
 import dev.fermata.core.schema.SpaceResponse;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,21 @@ class PiggybackTest {
 
     var delayed = IntStream.range(0, 500).filter(_ -> millisOfOnePurchase() >= piggybackMillis);
     assertThat(delayed.count()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void mostSettlesLetTheirAcknowledgementWaitAndFewAreRepeated() {
+    shop.open(3, 3);
+    var requests = new ArrayList<Packet>();
+    fleet.observer = requests::add;
+    buyFor(2_000, 3);
+
+    var settles = requests.stream().filter(it -> it.getRequest().getSpace().hasSettle()).toList();
+    assertThat(settles)
+        .filteredOn(it -> it.getResponseDelayMillis() > 0)
+        .hasSizeGreaterThan(settles.size() / 2);
+    assertThat(settles.stream().map(it -> List.of(it.getGroup(), it.getRequest())).distinct())
+        .hasSizeGreaterThan(settles.size() * 95 / 100);
   }
 
   @Test
