@@ -65,7 +65,7 @@ At 0.25, a machine that loses a quarter of its time is worth one handover, and o
 ## On 78 real machines
 
 The first version (`72d2fd0a0`) ran once, on noisy hosts. It handed over 114 leads in six minutes. At 10,000 purchases a second its p99 was 4.6 s, all from one cascade of ten seconds.
-A node was set aside, and its lead went to a machine that had led nothing. That one fell silent while it compiled and replayed, and three more nodes were set aside in turn, each with a chain.
+A node was set aside, and its lead went to a machine that had led nothing. That one fell silent while it compiled and replayed, and was set aside too. In all, six nodes were set aside in 8 s, and chains added to the handovers.
 
 **Wrong guess: that a handover costs its shard a fraction of a second.** Under load it costs seconds, and the model has no cold code. Three things changed together.
 
