@@ -52,6 +52,15 @@ The existing tests then refuted three drafts.
 - **A step in latency counted as a queue** for up to 5 s, which failed `SplitTest`, `HeldCallsTest` and `MemoryBudgetTest`. A delay that stays level within 3 ms for 250 ms, while the limit falls, is now the new minimum, and the fall is taken back. [An earlier bound of this kind](back-pressure.md#a-bound-on-the-limit-which-lost) had lost for taking jitter for a queue, which is why the minimum of each step counts.
 - **One number for both signals.** A lane at its target lag never grows its limit, so each fall was for good, and `SlowHopsTest` failed. The bound for starts is now a number of its own. So this is one more feedback loop, though the aim was to add none.
 
+## Noisy machines
+
+The same model had idle lanes and no queue, but one machine at a time had spells of 2 s in which each hop took 5 to 18 ms longer. Of 4,400 starts at 550 a second, none was refused. They took 361 ms at the p99, and 784 at most.
+That is one run of the landed rule, with no run beside it that lacks the rule. The rule has not run on real processes under overload.
+
+## Size
+
+The aim of less code is missed. With the fixes of bugs [3654](bugs/3654-held-back-repeat-is-refused.md), [3655](bugs/3655-refusal-comes-as-unknown.md) and [97](bugs/97-full-backlog-refuses-bystanders.md), the way from the gateway to a leader's queue has about 240 more lines. It has one more constant and three more timings, and lost one constant.
+
 ## What is left
 
 - A machine that is overloaded by others' work alone, as a participant and a follower, cannot cure that. Only first keys are paced for it, and only by the queue in its lane.
