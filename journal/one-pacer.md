@@ -69,3 +69,18 @@ A response that comes inline now costs its home two map look-ups, as a posted an
 - A service that starts workflows of its callers' type still waits for its own callers (bug 3657).
 - A queue at only one of a service's several senders is not found while the others answer in time.
 - A start whose first step was not tried passes no `Feed`, and neither does a transaction.
+
+## On real processes
+
+One run each, with three nodes on two or three cores of a crowded machine.
+
+| The review's script for | Result |
+| --- | --- |
+| 3659, with a bank of 32 workers | 0 of 710 accepted workflows timed out. |
+| 3653 | 0 of 712 timed out. |
+| 3652, captures | All 353 payments were captured. |
+| 3651 | All 2,701 starts got in at once. |
+| 3650, batches | All 1,200 starts were accepted. |
+
+A first attempt ran four such clusters on the same three cores. There 3659 gave no verdict twice, since workflows timed out before the outage, and 3651 failed with four starts that waited for over 2 s. Those nodes needed 50 s to start, and refused starts before any spell. The result for 3653 is from that attempt.
+The other cases of 3650, 3652 and 3659 have no verdict. Of the simulation, 130 seeds of `PostedFlood` passed before the last change to the detector, and 40 after it.
