@@ -92,6 +92,7 @@ that was busy with other work; the pages say which.
 | [Many nodes](many-nodes.md) | Followers that lead, proxies for positions, a lost long poll, and steal time |
 | [Six machines, and 300 cores](six-and-many-machines.md) | Bytes and not packets, uneven leads, and where one item stops. [The earlier figures](earlier-scale-page.md) |
 | [Placement by load](placement-by-load.md) | Why leads are balanced over lanes, by measured weights |
+| [Idle machines](idle-machines.md) | Chains of handovers to idle machines, and a cluster that rests under strain |
 | [Triggers](triggers.md) | Schedules, consumers and expiry as one reconciliation loop |
 | [Attempts as one history](attempts-as-one-history.md) | Why a consumer's attempts owe each other's deeds |
 | [Renaming](renaming.md) | Replacing a private language with the field's words |
@@ -158,11 +159,17 @@ that was busy with other work; the pages say which.
 | [The lane's limit](the-lanes-limit.md) | The limit follows the lane's own lag; repeats of accepted starts in a flood |
 | [The first seconds](first-seconds.md) | A flood's onset and a crowd's answers, second by second |
 | [Cold starts](cold-starts.md) | What the compilers do after a start, and why the warm-up uses real sockets |
+| [One pacer for each type](one-pacer.md) | Signals that give only a rate, a debt of calls, and an aim of less code that was missed |
+| [The write delay](write-delay.md) | Starts give way to a queue that no lane can see |
+| [Packets on many nodes](packets-on-many-nodes.md) | What a purchase sends on 33 and 78 nodes, and which of it can wait |
+| [Recovery](recovery.md) | Twelve nodes after a kill of all, and the compiler's part in the time |
+| [The brief's size](the-briefs-size.md) | What only real machines can answer about fewer packets and a cluster that rests |
 
 | Proof | |
 | --- | --- |
 | [The checker and the benchmarks](checker-and-bench.md) | Judging a cluster from outside |
 | [The simulation](simulation.md) | Every failure is a seed |
+| [Stories](stories.md) | Scripts with seeds of their own, for what takes a minute or two clusters |
 | [Timings and invariants](timings-and-invariants.md) | One record of timeouts, varied by seed; checks in commit and hold; what a node logs |
 | [Fault tests](fault-tests.md) | Real processes and real machines |
 | [The independent check](independent-check.md) | The promises, judged without reading the code |

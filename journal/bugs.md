@@ -339,7 +339,7 @@ Four cores, which builds and the reproductions shared, allowed 1,180 new seeds w
 
 Runs from 820000000 and 831000000 were stopped with no failure so far, and are not counted.
 
-Seed 3000000002013 is [bug 2050](bugs/2050-sudden-flood-of-posted-answers.md), which is open. The story's first 62 seeds pass on 2d18982dd.
+Seed 3000000002013 is [bug 2050](bugs/2050-sudden-flood-of-posted-answers.md), which was open then. The story's first 62 seeds pass on 2d18982dd.
 
 ### After the full run of the tests
 
@@ -394,3 +394,26 @@ Of the entries without a test, only the old peeks were one. The others halt, pau
 A client that stores `"7"` where a program asks for `7` comes closest, since the workflow finds no match. But that is a true answer about what was stored.
 
 A search for methods and fields of the interpreter and the worker that nothing uses found one method, of six lines. So the rewinds still have more code than at 804cb734, and the two fixes added about 100 lines.
+
+## Since release 0.6
+
+Each bug has a page in [bugs/](bugs/), most with a number from 3000 on. These were found while those were being fixed:
+
+| Bug | Found by | Test |
+| --- | --- | --- |
+| **A wrong answer,** in no release. [A sandbox's check moved the date of a question](bugs/4300-check-moves-the-date-of-a-question.md). | Seed 898 | `DatedOutputsTest` |
+| **A wrong answer,** in no release. [A rerun that found the same stock bought at another price](bugs/4480-the-same-stock-buys-at-another-price.md). | A second reading of two fixes | `PremisesTest` |
+| [One task answered all the reads of a confirmation](bugs/4301-one-task-answers-all-reads.md). | Seed 500000000060 | `PipelineTest` |
+| [Sandboxes took the cores from the lanes](bugs/4302-sandboxes-starve-the-lanes.md). | `ReproductionsIT` | `SandboxPriorityTest` |
+| [Leads piled up beside idle machines](bugs/leads-pile-up-beside-idle-machines.md). | Runs on real machines | `UnevenMachinesTest` |
+
+These wrong answers are still open. Each has a test that is expected to fail, and the [known issues](../docs/known-issues.md) have the other open bugs.
+
+| Bug | Test |
+| --- | --- |
+| [A removed entry shows another value](bugs/3702-removed-entry-takes-new-value.md). | `LeftoversTest` |
+| [A backup holds a transaction that followed a commit which it lacks](bugs/4003-cut-holds-what-rests-on-a-later-commit.md). | `BackupCutTest` |
+| [A node's first machine vouches for an old disk](bugs/3600-unspent-tokens-revive-old-disks.md). | `OldMachinesTest` |
+| [A pull worker of 0.6 gets a string](bugs/4224-old-worker-gets-a-string.md). | `OldWorkersTest` |
+
+Bug 3451 has no test, and no fix was tried: an upgrade from 0.5 without a token store can end in a wait for an operator.
