@@ -1727,3 +1727,36 @@ A model that wrote none of these changes read their diffs up to d0b0bd0b7, and r
 - `DialogueJudge.hasTwoChanges` now also demands that a fare has changed, as the reader asked.
 - 100 seeds ran with the share of `Settings.TINY` at 8 KiB. None failed for lack of progress. One, seed 42, failed on a seal's pause in the load `Permits`, at the answer to a keyed call. That load is excused now: see below.
 - `ReplyPauses` excuses a seal of an applicant who has lost its permit, but only at a posted answer, only if a service has posted one, and only as often as it had rivals. A model that did not write this change read it, and found it looser by design.
+
+## A second reading of the changes since 4512add65
+
+A model that wrote none of these changes read their diffs up to 49340b344. It ran copies of `TroublesTest` and `PiggybackTest` with added output, and **only read the others**. It read a new test only where that replaces an old one, or was eased after it was written.
+It found no test that now accepts a lost write or a wrong commit. Four new tests demand less than they first did.
+
+| Test | What changed | Verdict | Reason |
+| --- | --- | --- | --- |
+| `TroublesTest`: timeouts after a dead shard | They are excused for purchases that need that shard, or are accepted in the second after its return. | **Weaker: it excuses a real fault** | 5 of 179 accepted purchases time out at 60% of the service's capacity, and 34 of 228 in a flood. That is now [bug 4600](bugs/4600-returning-shard-releases-a-crowd.md), with a case that is expected to fail. |
+| `TroublesTest`: other timeouts | Any purchase that is accepted in the first 3 s of any trouble, or before it, may time out. So may all up to the end of an outage. | Looser than it needs to be | Only the cases with a standby use the first excuse, for up to six purchases from its first 0.2 s or before. Their calls wait for longer than their timeouts, as the manual says. So the test would miss a flood that costs the purchases of its first seconds, although none does today. |
+| `TroublesTest`: the return of the full rate | It first demanded that no start waits for a second. It now demands no refusal, and 90% of the offered rate. | Weaker, and acceptable | Starts wait for up to 1.8 s in three cases, all with a dead shard. A start may wait for 5 s by the manual. **The case of a flood with a dead shard failed at 49340b344,** with two refusals over 10 s after the troubles. |
+| `PiggybackTest` | Its bound rose from 2.2 to 2.7 entries a purchase in 6f9f821f3, which lets four waiting starts have an entry of their own. | Weaker | A purchase now makes 2.41, so the old bound would fail. With the sharing switched off it makes 4.06, and the test fails. It has no fault, and follows a trade of entries for time. Its author had not listed the change. |
+| `UnevenMachinesTest` | It allows 6 leads on slow machines, and not 3.5 or 2. It allows fewer handovers. | **Weaker** | The old code had 4.1 on 78 machines, so that limit no longer shows that leads leave slow machines, which the test's name claims. The limits on copies and shared leads still tell the two apart. |
+| `SlowNodeTest`'s two new cases, and `PlacementTest`'s new slowdowns | A steal of 75% in place of 55%, 10 s before the fault, and slowdowns four times as large. | Weaker, by design | A handover was priced four times as high, and a new leader is not judged for 8 s. The manual states both. So a lead now stays on a machine that loses 55% of its time, and no node is set aside for that. |
+| `PlacementTest`'s old cases | They demanded that every follower leads another shard, and now demand one replica on each node. | As exact, for another design | The old demand was also what gave a dead leader a successor with compiled code. That is given up, and on 78 machines such a handover cost its shard seconds. No test in virtual time can show it. |
+| `ArchiveModesTest` | A put that a stalled standby holds back must be refused, with that reason. It had to be unknown. | As strict | It allows one outcome as before, and that is the one which the manual promises. The put never passed its gate. The case does not check afterwards that the refused put is absent. |
+| `SlowRelayTest` | It is deleted. Its two cases are in `RelayNetworkTest`. | Stricter | The delays, the pings and the silence are the same, and there is a second possible relay. It demands quiet from 5 s after the healing, and not from 60 s. Leaving a relay that works is no longer reported as a change of route, so that count alone would be weaker. But it also demands that no packet is relayed. |
+| `RoomForCallsTest` | It has moved to `node`, and sends real calls. | Stricter | It demands a call for each free MiB, and not for half of them. It ends at the transport. By reading, the home's own timer ends a call before the transport gives it back, so a call that times out while it waits for room still counts against its service. |
+| `AnswersWithoutMemoryTest` | Calls without room must wait, where they could fail unsent. | Stricter | All 200 must now get their whole answers. |
+| `SharersTest` | A second join of an exception that cannot be copied must pause. It had to get the exception. | Stricter on sharing, looser by design on pauses | The old case's exception is still delivered to every joiner, and now may not be shared. |
+| `TrickleOfJobsTest` | Its mark has moved to a new case with a failover. | Stricter | The old case now has to pass, with the same bound. |
+| `FloodAfterAnOutageTest`, `StarvedCallsTest`, `LaterLimitedCallTest`, `PostsWithoutAQueueTest`, `HeldBackRepeatTest`, `HeldBackStartsTest`, `FullBacklogTest`, `LeftoversTest`, `WaitingIteratorTest`, `SuddenFloodTest` | They lose marks, and some gain cases. | Stricter | Their loads and assertions are the same. `SuddenFloodTest` runs one seed, which any change of timing shifts, so its passing shows little. |
+| `StealMeterTest` | A busy machine reports its steal, and that it has no time to spare. | As exact, for a new rule | Both are demanded. |
+| `MemoryNetwork` | It holds a packet for as long as that packet allows. | Stricter | A real link does the same. It changes the timing of every test in virtual time, and so every seed. |
+| `SeedRunner`, `PlantedBugsIT`, `verification/planted/run`, `SchedulerTest` | A seed fails after 5 minutes of CPU. Planted bugs run three at a time, each to its first failure. The reproductions get twelve cores. | As strict | The seeds, scripts and verdicts are the same. The reproductions' fourth cluster no longer shares its cores, so it meets less noise. |
+| Planted `no-relays` and `posts-hold-no-start` | They are refitted to the code. | As strict | Each makes the same mistake. |
+| `PurchaseCountsTest`, `OutlierDetectorTest`, `DoorTest`, `SnapshotsTest`, `BatchedSettlesTest`, `RandomTimingsTest`, `PracticeTest`, `WarmupTest`, and the other tests of `node.calls` | Set-up and signatures. | As strict | No bound or assertion has changed. |
+
+The promises have changed in six places since 3235b326, and none of those promises less than 0.6 did:
+
+- Three are new or stronger: the disk's room for logs, what a recovery point may hold, and a timer that restarts after a reply. One only names a further test.
+- A decision in an HTTP response or on a channel of stock is no reply. That limit is new on this page, but the manual of 0.6 had both parts.
+- Clocks are now said to matter for the dates of recovery points. They did in 0.6, where one wrong clock was enough.

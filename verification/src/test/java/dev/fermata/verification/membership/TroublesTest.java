@@ -12,6 +12,7 @@ import dev.fermata.core.rpc.Groups;
 import dev.fermata.core.rpc.Outcome;
 import dev.fermata.core.schema.Status;
 import dev.fermata.core.workflow.Program;
+import dev.fermata.verification.known.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -25,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,15 +106,7 @@ class TroublesTest {
   @ParameterizedTest
   @MethodSource("singlesAndPairs")
   void acceptedWorkFinishesAndTheFullRateReturns(Set<Trouble> some) {
-    troubles = some;
-    open();
-    offer(PER_SECOND, 0, LAST_MILLIS);
-    fleet.scheduler.runFor(BEGIN_MILLIS);
-    troubles.forEach(this::begin);
-    fleet.scheduler.runFor(END_MILLIS - now());
-    troubles.forEach(this::end);
-    fleet.scheduler.runFor(LAST_MILLIS - now());
-    fleet.awaitThat("all end", () -> purchases.stream().noneMatch(it -> it.ending.isEmpty()));
+    tradeThrough(some);
     var committed = those(it -> it.ending.equals("committed")).stream().map(it -> it.id).toList();
     fleet.awaitThat("all are captured", () -> captured.containsAll(committed));
 
@@ -126,6 +120,26 @@ class TroublesTest {
     assertThat(those(it -> it.acceptedAt >= RECOVERED_MILLIS && it.acceptedAt < LAST_MILLIS).size())
         .as("purchases that were accepted from 10 s after the troubles")
         .isGreaterThan(those(it -> it.offeredAt >= RECOVERED_MILLIS).size() * 9 / 10);
+  }
+
+  @Test
+  @KnownBug(number = 4600, failsWith = "purchases that timed out")
+  void noPurchaseTimesOutWhenADeadShardReturns() {
+    tradeThrough(EnumSet.of(Trouble.FLOOD, Trouble.DEAD_SHARD));
+
+    assertThat(those(it -> it.ending.equals("TIMED_OUT"))).as("purchases that timed out").isEmpty();
+  }
+
+  private void tradeThrough(Set<Trouble> some) {
+    troubles = some;
+    open();
+    offer(PER_SECOND, 0, LAST_MILLIS);
+    fleet.scheduler.runFor(BEGIN_MILLIS);
+    troubles.forEach(this::begin);
+    fleet.scheduler.runFor(END_MILLIS - now());
+    troubles.forEach(this::end);
+    fleet.scheduler.runFor(LAST_MILLIS - now());
+    fleet.awaitThat("all end", () -> purchases.stream().noneMatch(it -> it.ending.isEmpty()));
   }
 
   /**
