@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Starts the JVM of each job, on a network of its own where the machine allows that. */
 final class Forks {
   /** Only ends a job that hangs. The tests have their own limits. */
-  private static final int LIMIT_MINUTES = 40;
+  private static final int LIMIT_MINUTES = 70;
 
   private static final List<String> FOR_ALL =
       List.of(
