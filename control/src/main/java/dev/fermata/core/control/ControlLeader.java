@@ -194,9 +194,11 @@ final class ControlLeader implements Server {
         // A machine that was idle lags while it compiles and replays. So would its successor.
         reports.keySet().removeIf(heartbeats::hasJustTakenALead);
       }
+      var steal = heartbeats.stealPermille();
+      outliers.onSteal(steal);
       planIsDue |= outliers.judge(reports, view, strain);
       // What is measured under strain is forgotten, so that nothing moves for it later either.
-      speeds.observe(strain == Strain.NONE ? heartbeats.stealPermille() : Map.of());
+      speeds.observe(strain == Strain.NONE ? steal : Map.of());
       if (strain != Strain.RECOVERING) {
         weightsAreDue |= loads.observe(heartbeats.requestRates(view.getGroupsCount()));
       }

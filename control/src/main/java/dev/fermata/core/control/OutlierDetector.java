@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * control leader resets all other counts.
  *
  * <p>A backlog is no sickness. So no node is set aside while the cluster recovers, and while it is
- * overloaded, lag and round trips count only at twice their limits.
+ * overloaded, lag and round trips count only at twice their limits. Nor are a crowded host's
+ * pauses, if most machines have such a host.
  */
 final class OutlierDetector {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierDetector.class);
@@ -44,6 +45,12 @@ final class OutlierDetector {
 
   /** A severe outlier exceeds this many times its limit. */
   private static final int SEVERE = 2;
+
+  /**
+   * Crowded hosts stop each machine in turn, for a tenth of a second or so. The tolerances for
+   * times are then this many times as large, or healthy nodes would be set aside one after another.
+   */
+  private static final int ON_CROWDED_HOSTS = 8;
 
   /**
    * A bad round adds two points, or four if the value is over twice its limit. A good round removes
@@ -72,6 +79,7 @@ final class OutlierDetector {
   private final Timings timings;
   private final long replaceAfterMillis;
   private Strain strain = Strain.NONE;
+  private boolean hostsAreCrowded;
 
   OutlierDetector(View view, Timings timings, long replaceAfterMillis) {
     this.replaceAfterMillis = replaceAfterMillis;
@@ -104,8 +112,10 @@ final class OutlierDetector {
   }
 
   private double limit(Indicator indicator, int usual) {
-    return (isRaisedByOverload(indicator) ? SEVERE : 1)
-        * ((double) FACTOR * usual + tolerance(indicator));
+    boolean isATime = indicator != Indicator.LOSS && indicator != Indicator.STEAL;
+    double tolerance =
+        (double) tolerance(indicator) * (hostsAreCrowded && isATime ? ON_CROWDED_HOSTS : 1);
+    return (isRaisedByOverload(indicator) ? SEVERE : 1) * ((double) FACTOR * usual + tolerance);
   }
 
   private boolean isRaisedByOverload(Indicator indicator) {
@@ -145,6 +155,12 @@ final class OutlierDetector {
       status.relapses = 0;
     }
     status.start = start;
+  }
+
+  /** Notes what the hosts take of the machines that have said so, in thousandths. */
+  void onSteal(Map<String, Integer> permille) {
+    long crowded = permille.values().stream().filter(it -> it > tolerance(Indicator.STEAL)).count();
+    hostsAreCrowded = crowded > 1 && 2 * crowded > permille.size();
   }
 
   /**

@@ -71,6 +71,20 @@ class OutlierDetectorTest {
     assertThat(detector.judged(view.getNodes(0)).hasSlow()).isEqualTo(setAside);
   }
 
+  @ParameterizedTest
+  @CsvSource({"350, 350, 133, false", "350, 350, 400, true", "350, 50, 133, true"})
+  void norAreThePausesOfHostsThatAreAllCrowded(
+      int stealOfA, int stealOfOthers, int lag, boolean setAside) {
+    var slow = withASlowNode(0).toBuilder();
+    slow.getNodesBuilder(0).clearSlow();
+    var view = slow.build();
+    var detector = new OutlierDetector(view, Timings.DEFAULT, REPLACE_AFTER_MILLIS);
+    detector.onSteal(Map.of("a", stealOfA, "b", stealOfOthers, "c", stealOfOthers));
+    judgeLags(detector, view, Strain.NONE, 20, lag, 3);
+
+    assertThat(detector.judged(view.getNodes(0)).hasSlow()).isEqualTo(setAside);
+  }
+
   /** Three nodes that each lead a group, of which "a" was set aside for a lag of 80 ms. */
   private static View withASlowNode(int relapses) {
     var view = View.newBuilder();
