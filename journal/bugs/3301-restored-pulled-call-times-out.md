@@ -13,7 +13,9 @@ So no timeout, cancellation or append gets past it, whatever it is that the call
 
 The last piece of a restore switches this on. The log that follows a restore by release 0.6 has applied its commands without it, and must keep its results when an archive replays it.
 So in a cluster that 0.6 has restored, the first leader of this release logs a command of its own, `judge_restored_calls`, and the judging begins there.
-It takes the restore's wall time for its shard time, which decides only which leases were the old cluster's. `PullTest.soDoesOneThatAnEarlierReleaseHasRestored` applies the last piece as 0.6 logged it. It has not run on a real cluster of 0.6.
+The restore's shard time is not known, so every lease from before that command counts as the old cluster's.
+The first version took the restore's wall time instead. Shard time starts near 0, so all later leases of a marked workflow ended at their first heartbeat. A second reading found that before any release, and `PullTest.aLeaseThatIsGivenAfterSuchARestoreLasts` shows it.
+`PullTest.soDoesOneThatAnEarlierReleaseHasRestored` applies the last piece as 0.6 logged it. It has not run on a real cluster of 0.6.
 
 A review of the design had noted that a claim remembered for a whole workflow that it had waited for the archive, although a renewal could add a call. It now remembers that for each call. No test shows that, since two size limits kept it from happening.
 

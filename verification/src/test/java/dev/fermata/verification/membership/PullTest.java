@@ -454,18 +454,26 @@ class PullTest {
       next();
     }
     old.awaitCuts();
-    var region = Region.standby(2, outside);
-    fleet = region.fleet;
-    fleet.logs = OldRestores::around;
-    for (var node : List.of("n1", "n2", "n3")) {
-      fleet.kill(node);
-      fleet.start(node);
-      fleet.awaitRest();
-    }
-    region.restored();
+    restoreAsAnEarlierRelease(outside);
     fleet.scheduler.runFor(60_000);
 
     assertThat(standingOf("w").getPaused().getReason()).isEqualTo("restored");
+  }
+
+  @Test
+  void aLeaseThatIsGivenAfterSuchARestoreLasts() {
+    var outside = new Region.Outside();
+    var old = Region.backedUp(1, outside);
+    fleet = old.fleet;
+    deployAsPulled();
+    start("w", "afterCommit");
+    old.awaitCuts();
+    restoreAsAnEarlierRelease(outside);
+    fleet.scheduler.runFor(10_000);
+    var call = next();
+
+    assertThat(heartbeat(call)).isInstanceOf(Outcome.Done.class);
+    assertThat(claim("again", 1, 1_000)).isEmpty();
   }
 
   @Test
@@ -535,6 +543,18 @@ class PullTest {
     assertThat(standingOf("w").hasEnding()).isFalse();
     answer(next(), "once");
     assertThat(resultOf("w")).isEqualTo(text("once"));
+  }
+
+  private void restoreAsAnEarlierRelease(Region.Outside outside) {
+    var region = Region.standby(2, outside);
+    fleet = region.fleet;
+    fleet.logs = OldRestores::around;
+    for (var node : List.of("n1", "n2", "n3")) {
+      fleet.kill(node);
+      fleet.start(node);
+      fleet.awaitRest();
+    }
+    region.restored();
   }
 
   private Status standingOf(String id) {

@@ -167,7 +167,7 @@ public final class Home {
         yield NOTHING;
       }
       case JUDGE_RESTORED_CALLS -> {
-        restores().beginJudging();
+        restores().beginJudging(time);
         yield NOTHING;
       }
       case PURGE -> {

@@ -89,9 +89,10 @@ public final class Restores {
     return latest != 0 && knowsClusters() && !since.hasRestoredAt();
   }
 
-  public void beginJudging() {
+  /** The restore's shard time is not known, so each lease until now counts as the backup's. */
+  public void beginJudging(long time) {
     if (lacksAJudge()) {
-      save(since.toBuilder().setRestoredAt(latest).build());
+      save(since.toBuilder().setRestoredAt(time).build());
     }
   }
 
