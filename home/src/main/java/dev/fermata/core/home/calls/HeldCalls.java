@@ -19,6 +19,7 @@ public final class HeldCalls {
   private double busyMillis;
   private double left;
   private double cancelled;
+  private long passedOver;
   private long tickedAt;
   long sentAt = Long.MIN_VALUE;
 
@@ -61,6 +62,15 @@ public final class HeldCalls {
   void cancelled() {
     left++;
     cancelled++;
+  }
+
+  void passedOver() {
+    passedOver++;
+  }
+
+  /** How many have waited until it was too late to send them. */
+  public long passedOverCount() {
+    return passedOver;
   }
 
   void tick(long now) {

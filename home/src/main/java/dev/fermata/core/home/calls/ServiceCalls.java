@@ -28,9 +28,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /** One home's calls to one service: how many may go, and which of those that wait go next. */
 final class ServiceCalls {
@@ -99,6 +101,9 @@ final class ServiceCalls {
 
   /** Since then, scans may have passed over calls that were too late. It is 0 if none has. */
   private long passedOverAt;
+
+  /** The calls that scans have passed over. They wait for their timeout, and not for a turn. */
+  private final Set<ByteString> tooLate = new HashSet<>();
 
   /** New calls that were let through, and that the log has yet to apply. */
   int admitted;
@@ -172,7 +177,7 @@ final class ServiceCalls {
     if (earliestDue[Section.EARLY_RETRY.ordinal()] <= homeLog.now()) {
       owed += count(Section.EARLY_RETRY);
     }
-    return count(Section.HELD) + (isScarce() ? owed : 0);
+    return Math.max(0, count(Section.HELD) + (isScarce() ? owed : 0) - tooLate.size());
   }
 
   private double leastMillisPerCall() {
@@ -216,6 +221,9 @@ final class ServiceCalls {
     newCalls.remove(call);
     if (!offers.isEmpty()) {
       offers.remove(call);
+    }
+    if (!tooLate.isEmpty()) {
+      tooLate.remove(call);
     }
     memory.release(call);
   }
@@ -491,6 +499,9 @@ final class ServiceCalls {
         item -> {
           if (item.due() <= now && isTooLate(item.workflow(), item.call())) {
             passedOverAt = passedOverAt == 0 ? loop.millis() : passedOverAt;
+            if (isUrgent(section) && tooLate.add(item.call().getCall())) {
+              held.passedOver();
+            }
             return true;
           }
           earliestDue[index] = Math.min(earliestDue[index], item.due());
@@ -528,6 +539,9 @@ final class ServiceCalls {
       Section section, String workflow, QueuedCall call, Map<String, Wake.Builder> wakes) {
     offers.put(call.getCall(), new Offer(section, loop.millis()));
     newCalls.remove(call.getCall());
+    if (!tooLate.isEmpty()) {
+      tooLate.remove(call.getCall());
+    }
     wakes.computeIfAbsent(workflow, _ -> Wake.newBuilder()).addDue(call);
     permits.spend();
   }

@@ -43,6 +43,7 @@ final class HomeQueue implements Signal {
   private double debt;
 
   private long chargedStarts;
+  private long forgivenCalls;
   private long tickedAt;
   private long calledAt;
 
@@ -57,6 +58,7 @@ final class HomeQueue implements Signal {
     this.memoryMillis = memoryMillis;
     this.tickedAt = now;
     this.halvedAt = now;
+    this.forgivenCalls = queue.get().passedOverCount();
   }
 
   /** One step of a workflow, which began so long ago, has made calls with a timeout. */
@@ -81,6 +83,7 @@ final class HomeQueue implements Signal {
 
   /** Returns whether it has nothing left to say. */
   boolean tick(long now) {
+    forgiveCallsThatAreTooLate();
     // New calls will stand behind the queue. Those that would wait beyond their timeout cost
     // nothing.
     double cost = millisPerStart(now);
@@ -101,6 +104,13 @@ final class HomeQueue implements Signal {
       saturatedUntil = now + remembered;
     }
     return queue.get().isEmpty() && now - calledAt > RecentCount.MILLIS;
+  }
+
+  /** A call that will never be sent takes none of the service's time, so its start owes nothing. */
+  private void forgiveCallsThatAreTooLate() {
+    long passedOver = queue.get().passedOverCount();
+    debt = Math.max(0, debt - Math.max(0, passedOver - forgivenCalls) * steps / calls);
+    forgivenCalls = passedOver;
   }
 
   private void countCausesUntil(long millis) {
