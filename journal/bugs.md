@@ -406,6 +406,9 @@ Each bug has a page in [bugs/](bugs/), most with a number from 3000 on. These we
 | [One task answered all the reads of a confirmation](bugs/4301-one-task-answers-all-reads.md). | Seed 500000000060 | `PipelineTest` |
 | [Sandboxes took the cores from the lanes](bugs/4302-sandboxes-starve-the-lanes.md). | `ReproductionsIT` | `SandboxPriorityTest` |
 | [Leads piled up beside idle machines](bugs/leads-pile-up-beside-idle-machines.md). | Runs on real machines | `UnevenMachinesTest` |
+| [Calls that would never be sent held starts back](bugs/4500-calls-that-are-too-late-hold-starts-back.md), in no release. | `TroublesTest` | The same |
+| [On crowded hosts, healthy nodes were set aside in turn](bugs/4501-crowded-hosts-set-nodes-aside-in-turn.md). | `ChaosIT` | `OutlierDetectorTest` |
+| [After a restore by release 0.6, a new lease ended at its first heartbeat](bugs/3301-restored-pulled-call-times-out.md), in no release. | A second reading | `PullTest` |
 | **Still open.** [When a dead shard returns, accepted workflows time out at a limited service](bugs/4600-returning-shard-releases-a-crowd.md). | `TroublesTest` | The same, expected to fail |
 
 These wrong answers are still open. Each has a test that is expected to fail, and the [known issues](../docs/known-issues.md) have the other open bugs.

@@ -1737,7 +1737,7 @@ It found no test that now accepts a lost write or a wrong commit. Four new tests
 | --- | --- | --- | --- |
 | `TroublesTest`: timeouts after a dead shard | They are excused for purchases that need that shard, or are accepted in the second after its return. | **Weaker: it excuses a real fault** | 5 of 179 accepted purchases time out at 60% of the service's capacity, and 34 of 228 in a flood. That is now [bug 4600](bugs/4600-returning-shard-releases-a-crowd.md), with a case that is expected to fail. |
 | `TroublesTest`: other timeouts | Any purchase that is accepted in the first 3 s of any trouble, or before it, may time out. So may all up to the end of an outage. | Looser than it needs to be | Only the cases with a standby use the first excuse, for up to six purchases from its first 0.2 s or before. Their calls wait for longer than their timeouts, as the manual says. So the test would miss a flood that costs the purchases of its first seconds, although none does today. |
-| `TroublesTest`: the return of the full rate | It first demanded that no start waits for a second. It now demands no refusal, and 90% of the offered rate. | Weaker, and acceptable | Starts wait for up to 1.8 s in three cases, all with a dead shard. A start may wait for 5 s by the manual. **The case of a flood with a dead shard failed at 49340b344,** with two refusals over 10 s after the troubles. |
+| `TroublesTest`: the return of the full rate | It first demanded that no start waits for a second. It now demands no refusal, and 90% of the offered rate. | Weaker, and acceptable | Starts wait for up to 1.8 s in three cases, all with a dead shard. A start may wait for 5 s by the manual. **The case of a flood with a dead shard failed at 49340b344,** with two refusals over 10 s after the troubles. That was [bug 4500](bugs/4500-calls-that-are-too-late-hold-starts-back.md), and was fixed in the product. |
 | `PiggybackTest` | Its bound rose from 2.2 to 2.7 entries a purchase in 6f9f821f3, which lets four waiting starts have an entry of their own. | Weaker | A purchase now makes 2.41, so the old bound would fail. With the sharing switched off it makes 4.06, and the test fails. It has no fault, and follows a trade of entries for time. Its author had not listed the change. |
 | `UnevenMachinesTest` | It allows 6 leads on slow machines, and not 3.5 or 2. It allows fewer handovers. | **Weaker** | The old code had 4.1 on 78 machines, so that limit no longer shows that leads leave slow machines, which the test's name claims. The limits on copies and shared leads still tell the two apart. |
 | `SlowNodeTest`'s two new cases, and `PlacementTest`'s new slowdowns | A steal of 75% in place of 55%, 10 s before the fault, and slowdowns four times as large. | Weaker, by design | A handover was priced four times as high, and a new leader is not judged for 8 s. The manual states both. So a lead now stays on a machine that loses 55% of its time, and no node is set aside for that. |
@@ -1760,3 +1760,11 @@ The promises have changed in six places since 3235b326, and none of those promis
 - Three are new or stronger: the disk's room for logs, what a recovery point may hold, and a timer that restarts after a reply. One only names a further test.
 - A decision in an HTTP response or on a channel of stock is no reply. That limit is new on this page, but the manual of 0.6 had both parts.
 - Clocks are now said to matter for the dates of recovery points. They did in 0.6, where one wrong clock was enough.
+
+The same model then read the commits up to f1afe1b08, and ran none of their tests.
+
+| Test | What changed | Verdict | Reason |
+| --- | --- | --- | --- |
+| The runner's `Forks` | A class counts as hung after 70 minutes, and not 40. | A looser limit, but on no check | It was raised after `SimulationTest` had met it. All seeds still run, and one that spins fails after 5 minutes of CPU. Why that run was so long is not proved: a slow host is likely, but a seed that blocks without using CPU would look the same. |
+| `ChaosIT` | Nothing. It had failed on a crowded host, and [the detector's tolerances](bugs/4501-crowded-hosts-set-nodes-aside-in-turn.md) were raised for such hosts. | As strict | The factor was fitted to those two runs, and only a unit test has shown the new rule. |
+| `PullTest`, `OutlierDetectorTest` | Each gains a case. | Stricter | One old case has only moved its set-up into a method. |
