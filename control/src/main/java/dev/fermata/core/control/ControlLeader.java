@@ -236,8 +236,7 @@ final class ControlLeader implements Server {
     }
     draft.upgrade(heartbeats);
     Resharding.replaceEndedProcesses(draft, heartbeats.starts());
-    var replies = edits.stream().map(asked -> edit(draft, asked)).toList();
-    edits = new ArrayList<>();
+    var replies = takeEditsThatAreDue(draft).stream().map(asked -> edit(draft, asked)).toList();
     splitter.enterInto(draft, loop.millis());
     var planner =
         new RebalancePlanner(
@@ -254,6 +253,19 @@ final class ControlLeader implements Server {
     } else if (!replies.isEmpty()) {
       log.confirm(answerAll);
     }
+  }
+
+  /** A request for more shards stays behind while its answer depends on a heartbeat that is due. */
+  private List<OpenRequest> takeEditsThatAreDue(ViewBuilder draft) {
+    var all = edits;
+    var due = new ArrayList<OpenRequest>();
+    edits = new ArrayList<>();
+    for (var asked : all) {
+      int shards = asked.request().getReshard();
+      boolean waits = shards > 0 && Resharding.awaitsAHeartbeat(draft, shards, heartbeats.starts());
+      (waits ? edits : due).add(asked);
+    }
+    return due;
   }
 
   private void propose(View next, Runnable then) {

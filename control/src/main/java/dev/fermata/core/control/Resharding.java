@@ -45,6 +45,18 @@ final class Resharding {
     return addShards(draft, shards, starts);
   }
 
+  /**
+   * Whether enough nodes are up for new shards, but too few have been heard from lately, as after
+   * an election. The others will soon be heard, or be down.
+   */
+  static boolean awaitsAHeartbeat(ViewBuilder draft, int shards, Map<String, Long> starts) {
+    var up =
+        draft.nodes().stream().filter(it -> it.getUp() && ViewBuilder.takesReplicas(it)).toList();
+    long heard = up.stream().filter(it -> starts.containsKey(it.getId())).count();
+    int needed = draft.replicasPerShard();
+    return shards >= draft.groups().size() && heard < needed && up.size() >= needed;
+  }
+
   /** Carries out an operator's choice of a number or a policy. Returns a refusal, or null. */
   static @Nullable String choose(
       ViewBuilder draft, ControlRequest request, Map<String, Long> starts) {

@@ -52,6 +52,20 @@ class SplitTest {
   }
 
   @Test
+  void aHeartbeatThatIsLateRefusesNoShard() {
+    begin(Fleet.founded(1, 3, 2, 3), 50);
+    var leader = fleet.view().getGroups(Groups.CONTROL).getPreferredLeader();
+    var late = NODES.stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow();
+    fleet.dropped =
+        (_, packet) ->
+            packet.getRequest().getControl().getHeartbeat().getNode().getId().equals(late);
+    fleet.scheduler.runFor(1_500);
+    fleet.scheduler.after(100, () -> fleet.dropped = (_, _) -> false);
+    reshard(4);
+    finish(4);
+  }
+
+  @Test
   void aNodeThatIsDrainedMeanwhileIsNotNeededOnceItCountsNoReplicas() {
     begin(Fleet.founded(1, 3, 2, 1), 50);
     reshard(12);
