@@ -14,7 +14,7 @@ After four refusals in a row, a run pauses before each further load.
 
 ## Test
 
-`SimulationTest.aRunWhoseCommitsAreRefusedDoesNotSpin` runs that seed, which hung before the fix.
+`SingleRunsTest.aRunWhoseCommitsAreRefusedDoesNotSpin` runs that seed, which hung before the fix.
 
 ## Cost
 

@@ -27,7 +27,7 @@ record Needs(int cores, int niceness, boolean downloads) {
   /** It pins four clusters to the machine's first cores, on which nothing else may run. */
   private static final Needs OWN_CORES = new Needs(12, 0, false);
 
-  /** It runs seeds and tests in virtual time, three at a time. */
+  /** It runs seeds and tests in virtual time, six at a time, partly on what the others leave. */
   private static final Needs PLANTER = new Needs(3, 10, false);
 
   private static final Set<String> IN_REAL_TIME =

@@ -31,7 +31,7 @@ class PlantedBugsIT {
     assertThat(command).hasSizeGreaterThan(1);
 
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().putAll(Map.of("BUILT", "yes", "SEEDS", "2000", "THREADS", "3"));
+    builder.environment().putAll(Map.of("BUILT", "yes", "SEEDS", "2000", "THREADS", "6"));
     var run = builder.start();
     var output = run.inputReader().lines().collect(joining("\n"));
     System.out.println(output);
