@@ -48,7 +48,9 @@ record Needs(int cores, int niceness, boolean downloads) {
           "verification/PlantedBugsIT",
           PLANTER,
           "verification/SimulationTest",
-          SPARE_TIME);
+          SPARE_TIME,
+          "verification/SingleRunsTest",
+          ONE_LONG_THREAD);
 
   static Needs of(TestClass test) {
     var usual = IN_REAL_TIME.contains(test.module().name()) ? REAL_TIME : VIRTUAL_TIME;
