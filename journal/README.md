@@ -163,7 +163,8 @@ that was busy with other work; the pages say which.
 | [The write delay](write-delay.md) | Starts give way to a queue that no lane can see |
 | [Packets on many nodes](packets-on-many-nodes.md) | What a purchase sends on 33 and 78 nodes, and which of it can wait |
 | [Recovery](recovery.md) | Twelve nodes after a kill of all, and the compiler's part in the time |
-| [The brief's size](the-briefs-size.md) | What only real machines can answer about fewer packets and a cluster that rests |
+| [The brief's size](the-briefs-size.md) | 0.6 and 0.7 in turn on 78 machines, a run on 300, where the time goes, and what stands in the way |
+| [Three nodes after the speed work](three-nodes-after-the-speed-work.md) | The standard and the hard purchase, reads and lists, beside 0.6 |
 
 | Proof | |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Runs on many machines
 
-These scripts made the runs in [the peak on real machines](../../real-machines.md), and `results-f3873dac6.txt` has their output. The files `run-*` belong to [the fault tests](../../fault-tests.md).
+These scripts made the runs in [the peak on real machines](../../real-machines.md) and [the brief's size](../../the-briefs-size.md), and the files `results-*` have their output. The files `run-*` belong to [the fault tests](../../fault-tests.md).
 
 Run each step of [`rig`](rig) on all machines at once, by whatever means you have. The machines are named by a prefix and a number. The servers come first, and the load machines follow them.
 Cut the network and the power by the machines' own means. Use machines that you will throw away, since `rig` adds a name to `/etc/hosts` and serves its records to anyone.
@@ -19,7 +19,7 @@ This is one run on six machines:
 
 ```sh
 export TRAFFIC="--suppliers 3-18 --approval-ms 10000"
-rig prepare                     # once for the machines
+RUN=setup rig prepare           # once for the machines, and wait for the clock on port 7001
 rig plan m 40; rig up new; rig load m --rate 2500 --ramp 40 --duration 75
 rig began                       # 115 s after the plan; then cut off one machine, and its power
 rig ended FREEZE CRASH
