@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  *
  * <p>Invariant: the oldest run is never asked to give way, and one more may always run beside it.
  * So neither a lack of memory nor one run that is stuck can stop a lane. Nor can one namespace stop
- * another, which always has room for one run.
+ * another, or a namespace's children its clients, since each always has room for one run.
  */
 final class ActiveRuns {
   /** Runs are charged in multiples of this, which also covers their fixed parts. */
@@ -57,11 +57,18 @@ final class ActiveRuns {
   /** A workflow's task in the lane's scheduler, and its place among its siblings' starts. */
   private record Place(Waiting workflow, Runnable leave, Runnable withdraw) {}
 
-  /** Open while there is room for one more run of a namespace. */
-  private record Room(ActiveRuns runs, Namespace namespace) implements Gate {
+  /** Each of these is assured of a part of the memory. */
+  record Holder(Namespace namespace, Party party) {
+    static Holder of(String workflow, Tenancy tenancy) {
+      return new Holder(Namespace.of(workflow), tenancy.getParty());
+    }
+  }
+
+  /** Open while there is room for one more run of a holder. */
+  private record Room(ActiveRuns runs, Holder holder) implements Gate {
     @Override
     public boolean isOpen() {
-      return runs.hasRoom(namespace);
+      return runs.hasRoom(holder);
     }
 
     @Override
@@ -73,7 +80,7 @@ final class ActiveRuns {
   /** What each run is charged, oldest first. */
   private final IntrusiveList<Run> charges = new IntrusiveList<>();
 
-  private final Holdings<Namespace> holdings = new Holdings<>();
+  private final Holdings<Holder> holdings = new Holdings<>();
 
   /** Oldest first. */
   private final Map<String, Place> waiting = new LinkedHashMap<>();
@@ -99,7 +106,7 @@ final class ActiveRuns {
     run.asActive.value = bytes;
     if (more != 0) {
       memory.add(more);
-      holdings.add(Namespace.of(run.id), more);
+      holdings.add(run.holder, more);
     }
     return more > 0;
   }
@@ -111,7 +118,7 @@ final class ActiveRuns {
   void remove(Run run) {
     if (run.asActive.remove()) {
       memory.add(-run.asActive.value);
-      holdings.add(Namespace.of(run.id), -run.asActive.value);
+      holdings.add(run.holder, -run.asActive.value);
       if (hasWaiting()) {
         scheduler.askGatesAgain();
       }
@@ -136,7 +143,7 @@ final class ActiveRuns {
 
   /** This must agree with {@link #hasRoom}, or a run would be let in and sent back without end. */
   private boolean isAssured(Run run) {
-    return holdings.isBelowItsPartWithout(chargeOf(run), Namespace.of(run.id), memory);
+    return holdings.isBelowItsPartWithout(chargeOf(run), run.holder, memory);
   }
 
   private long chargeOf(Run run) {
@@ -163,10 +170,10 @@ final class ActiveRuns {
 
   /** Whether a workflow that has no run may have one now. */
   boolean admits(String workflow, Tenancy tenancy) {
-    var namespace = Namespace.of(workflow);
-    return hasRoom(namespace)
+    var holder = Holder.of(workflow, tenancy);
+    return hasRoom(holder)
         && (waiting.isEmpty()
-            || !scheduler.tenant(namespace, tenancy).hasWaitingBehind(roomOf(namespace)));
+            || !scheduler.tenant(holder.namespace, tenancy).hasWaitingBehind(roomOf(holder)));
   }
 
   /** A workflow that waits already keeps its place. A child holds back the starts of its type. */
@@ -183,8 +190,8 @@ final class ActiveRuns {
             ? scheduler.holdBackSiblings(namespace, workflow.tenancy.getFlowOfSiblings())
             : () -> {};
     var tenant = scheduler.tenant(namespace, workflow.tenancy);
-    waiting.put(
-        id, new Place(workflow, leave, tenant.submitBehind(roomOf(namespace), () -> admit(id))));
+    var room = roomOf(Holder.of(id, workflow.tenancy));
+    waiting.put(id, new Place(workflow, leave, tenant.submitBehind(room, () -> admit(id))));
   }
 
   private void admit(String workflow) {
@@ -210,11 +217,11 @@ final class ActiveRuns {
     return !waiting.isEmpty();
   }
 
-  private Room roomOf(Namespace namespace) {
-    return new Room(this, namespace);
+  private Room roomOf(Holder holder) {
+    return new Room(this, holder);
   }
 
-  private boolean hasRoom(Namespace namespace) {
-    return charges.size() < 2 || !memory.isSpent() || holdings.isBelowItsPart(namespace, memory);
+  private boolean hasRoom(Holder holder) {
+    return charges.size() < 2 || !memory.isSpent() || holdings.isBelowItsPart(holder, memory);
   }
 }

@@ -100,7 +100,7 @@ public final class Worker {
         forget(run);
       }
     } else if (runs.containsKey(id) || active.admits(id, Flows.tenancyOf(wake))) {
-      wake(runs.computeIfAbsent(id, _ -> new Run(id, this)), wake);
+      wake(runs.computeIfAbsent(id, _ -> new Run(id, Flows.tenancyOf(wake), this)), wake);
     } else {
       // A start that came ahead of the log may never get its revision.
       long revision = wake.getStartNonce() == 0 ? wake.getRevision() : 0;
@@ -118,7 +118,7 @@ public final class Worker {
   }
 
   private void admit(ActiveRuns.Waiting next) {
-    var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, this));
+    var run = runs.computeIfAbsent(next.workflow(), id -> new Run(id, next.tenancy(), this));
     run.memory.expectedBytes = next.bytes();
     wake(run, next.wake());
   }
