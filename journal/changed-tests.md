@@ -1768,3 +1768,5 @@ The same model then read the commits up to f1afe1b08, and ran none of their test
 | The runner's `Forks` | A class counts as hung after 70 minutes, and not 40. | A looser limit, but on no check | It was raised after `SimulationTest` had met it. All seeds still run, and one that spins fails after 5 minutes of CPU. Why that run was so long is not proved: a slow host is likely, but a seed that blocks without using CPU would look the same. |
 | `ChaosIT` | Nothing. It had failed on a crowded host, and [the detector's tolerances](bugs/4501-crowded-hosts-set-nodes-aside-in-turn.md) were raised for such hosts. | As strict | The factor was fitted to those two runs, and only a unit test has shown the new rule. |
 | `PullTest`, `OutlierDetectorTest` | Each gains a case. | Stricter | One old case has only moved its set-up into a method. |
+
+After that, four tests of `SimulationTest` that use one thread each moved to `SingleRunsTest`, and `PlantedBugsIT` got six threads in place of three. Their author says that nothing else changed. No second reader has checked that.
