@@ -410,6 +410,7 @@ Each bug has a page in [bugs/](bugs/), most with a number from 3000 on. These we
 | [On crowded hosts, healthy nodes were set aside in turn](bugs/4501-crowded-hosts-set-nodes-aside-in-turn.md). | `ChaosIT` | `OutlierDetectorTest` |
 | [A late heartbeat refused a request for more shards](bugs/4502-a-late-heartbeat-refuses-a-reshard.md). | `PostgresMirrorIT` | `SplitTest` |
 | [Children filled the memory of active runs, and a client's put waited](bugs/4503-children-fill-the-memory-of-runs.md). | `ReproductionsIT` | The same |
+| [A workflow that lost its tuple twice was paused](bugs/4504-a-tuple-lost-twice-pauses.md). | The simulation | `LostTwiceTest` |
 | [After a restore by release 0.6, a new lease ended at its first heartbeat](bugs/3301-restored-pulled-call-times-out.md), in no release. | A second reading | `PullTest` |
 | **Still open.** [When a dead shard returns, accepted workflows time out at a limited service](bugs/4600-returning-shard-releases-a-crowd.md). | `TroublesTest` | The same, expected to fail |
 
