@@ -8,7 +8,8 @@
 
 **Fix.** A match that precedes all outputs of its own run waits for another tuple, as it does in a first run. Waiting commits nothing, and the next tuple is judged as before.
 
-**Test.** `LostTwiceTest`. It also demands that a dearer tuple still pauses the workflow.
+**Test.** `LostTwiceTest`, which fails without the fix. It also demands that a dearer tuple still pauses the workflow.
+Its first form passed on the old code too: a finding names its question by a count of events, and zero means none, so the very first event of a rerun is never dated as a reply. We have not looked into whether that can do harm.
 
 **What we did not do.** The simulation could have excused the pause, since the known issues named it. That would have made the checker blind to others like it.
 

@@ -10,6 +10,7 @@ final class Seated {
 
   @Workflow
   static long seated(Flow flow, Text request) {
+    var _ = flow.now(); // A match that is the very first event is never dated as a reply.
     var seat = flow.take(Purchases.SEATS);
     flow.call(Purchases.SHOW, seat);
     flow.call(Purchases.SIGN, request);
